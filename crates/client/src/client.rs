@@ -8,7 +8,6 @@ use epochfs_runtime::record_coverage;
 use epochfs_transport::Endpoint;
 use epochfs_types::Epoch;
 use parking_lot::Mutex;
-use tokio::sync::broadcast;
 
 use crate::resources::Resources;
 use crate::session::{Session, SessionHandle, run_to_completion};
@@ -86,13 +85,6 @@ impl Client {
     /// Returns the client of the storage servers, which has the routing map.
     pub fn get_storage_client(&self) -> &StorageClient {
         &self.shared.resources.storage
-    }
-
-    /// Returns a receiver of the open inodes that stop being [`crate::File::is_cacheable`].
-    ///
-    /// A receiver that lags must assume that all of them have.
-    pub fn subscribe_lease_losses(&self) -> broadcast::Receiver<InodeId> {
-        self.shared.resources.lease_losses.subscribe()
     }
 
     /// Returns the value of `CLOCK_BOOTTIME` until which the current session cannot be evicted without its knowledge.

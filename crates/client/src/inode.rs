@@ -42,7 +42,6 @@ use self::buffer::WriteBuffer;
 use self::conditional_write::StripeToken;
 use self::invalidation::InvalidationState;
 use self::lease::Handle;
-pub use self::lease::LeaseHold;
 use self::lease_guards::GuardSender;
 use self::lease_queue::LeaseQueue;
 use self::locks::LockState;
@@ -52,7 +51,7 @@ use crate::Error;
 use crate::session::Session;
 use crate::write_budget::FlushTimer;
 
-/// Lock order: `append_mutex`, a handle's mutex or `lease_request_mutex`, the guards, `recall_lock`, `lease_lock`,
+/// Lock order: `append_mutex`, a handle's mutex or `lease_request_mutex`, the guards, `lease_lock`,
 /// `buffering_lock`, `commit_mutex`,
 /// `state`, and last the read cache.
 pub(crate) struct Inode {
@@ -60,8 +59,6 @@ pub(crate) struct Inode {
     session: Arc<Session>,
     /// Reads and writes hold it shared. Changes of the lease, truncations and hole punches hold it exclusively.
     lease_lock: RwLock<()>,
-    /// Each [`crate::LeaseHold`] holds it shared, and the return of a lease exclusively.
-    recall_lock: Arc<RwLock<()>>,
     /// Each [`crate::LeaseGuard`] has a receiver. The value says whether they are recalled.
     guards: watch::Sender<bool>,
     /// It is held while an action of the lease queue runs.
@@ -90,6 +87,8 @@ struct State {
     has_lease_task: bool,
     /// The lease's guards are not recalled before this time.
     hold_deadline: Option<Instant>,
+    /// Whether a call has used the lease since the last check for idleness.
+    was_lease_used: bool,
     /// No guard is created while it is above 0.
     guard_recall_count: usize,
     claims: Claims,
@@ -117,6 +116,7 @@ impl Inode {
             lease_queue: LeaseQueue::default(),
             has_lease_task: false,
             hold_deadline: None,
+            was_lease_used: false,
             guard_recall_count: 0,
             claims: Claims::default(),
             size: SizeState::new(contents),
@@ -133,7 +133,6 @@ impl Inode {
             id,
             session,
             lease_lock: RwLock::default(),
-            recall_lock: Arc::default(),
             guards: watch::Sender::default(),
             lease_request_mutex: Default::default(),
             commit_mutex: Default::default(),

@@ -5,18 +5,16 @@ use std::time::Duration;
 
 use epochfs_data_client::StorageClient;
 use epochfs_protocol::Method;
-use epochfs_protocol::metadata::{ATTEMPT_TIMEOUT, GetRoutingSources, InodeId, MetadataError, MetadataResponse};
+use epochfs_protocol::metadata::{ATTEMPT_TIMEOUT, GetRoutingSources, MetadataError, MetadataResponse};
 use epochfs_runtime::{Task, get_random_u64, get_read_executor, spawn_owned};
 use epochfs_transport::{Endpoint, ServiceClient};
 use epochfs_types::BLOCK_SIZE_BYTES;
-use tokio::sync::broadcast;
 
 use crate::call_token::CancelledCalls;
 use crate::read_cache::ReadCache;
 use crate::write_budget::WriteBudget;
 use crate::{ClientOptions, Error, ExternalCache};
 
-const LEASE_LOSS_QUEUE_LENGTH: usize = 256;
 const MAX_SEGMENT_BYTES: u64 = 16 << 20;
 /// Least time between two [`GetRoutingSources`] requests.
 const SOURCE_QUERY_INTERVAL: Duration = Duration::from_secs(5);
@@ -30,7 +28,6 @@ pub(crate) struct Resources {
     pub cancelled_calls: CancelledCalls,
     pub write_budget: WriteBudget,
     pub read_cache: ReadCache,
-    pub lease_losses: broadcast::Sender<InodeId>,
     pub external_cache: OnceLock<Arc<dyn ExternalCache>>,
 }
 
@@ -48,7 +45,6 @@ impl Resources {
             cancelled_calls: CancelledCalls::default(),
             write_budget: WriteBudget::new(options.write_buffer_bytes),
             read_cache: ReadCache::new(options.read_cache_bytes),
-            lease_losses: broadcast::Sender::new(LEASE_LOSS_QUEUE_LENGTH),
             external_cache: OnceLock::new(),
             options,
         }
@@ -76,11 +72,6 @@ impl Resources {
         request: &M,
     ) -> Result<T, Error> {
         Ok(self.metadata.call_leader(request, ATTEMPT_TIMEOUT).await??)
-    }
-
-    pub fn report_lease_loss(&self, inode_id: InodeId) {
-        // Sending fails if nobody has subscribed.
-        let _ = self.lease_losses.send(inode_id);
     }
 }
 

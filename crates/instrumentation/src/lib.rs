@@ -165,8 +165,6 @@ pub enum Safeguard {
     MemberIncarnation,
     /// A save of a shared file waits until the other clients have updated their external caches.
     SaveAnnouncement,
-    /// After an invalidation, a client watches the file again before it fills its external cache.
-    WatchRenewal,
     /// The calls that drop a kernel's pages omit the pages of held reads.
     HeldReadExclusion,
     /// A truncation is answered during a recall, because the kernel writes no dirty page until then.

@@ -28,7 +28,15 @@
 //! # Handles and leases
 //!
 //! Each open creates a handle, whose ID is the request ID of the open. A handle keeps its file alive after the last
-//! unlink, and has one [`Lease`]. A client's lease on a file is the strongest among its handles.
+//! unlink.
+//!
+//! A session has one [`Lease`] on an open file. Its first open can have a [`Grant`]; otherwise it is `Suspended`, and
+//! sends `DemandLease` for each access that its lease does not allow. It answers [`Notification::RecallLease`] with
+//! `ReleaseLease`. A session under a `Range` lease buffers the writes that lie in its [`ClaimRanges`], and demands
+//! another lease for any other access.
+//!
+//! Until the first demand on an open file, which needs feature version 4, each handle has a lease instead, and the client
+//! uses the strongest. That demand recalls those leases.
 //!
 //! | Open | Lease | Condition |
 //! |---|---|---|
@@ -41,9 +49,8 @@
 //! in its own session too. The open returns when those are gone, so concurrent opens share one recall. A client must
 //! therefore be able to answer a [`Notification::Recall`] while one of its own opens of that file is in flight.
 //!
-//! A `Range` handle recalls `Exclusive` leases, and an `Uncached` one also recalls `Range` leases. A session under a
-//! `Range` lease buffers the writes that lie in its [`ClaimRanges`]. For any other access to the data it returns the
-//! lease, which recalls all others, and then waits for them with `UpgradeLease`.
+//! A `Range` handle recalls `Exclusive` leases, and an `Uncached` one also recalls `Range` leases. For an access without
+//! a claim, a session returns the lease, which recalls all others, and then waits for them with `UpgradeLease`.
 //!
 //! # Size and times
 //!
@@ -63,7 +70,8 @@
 //! # Appends
 //!
 //! Under an `Exclusive` lease the client knows the size. Otherwise it gets the attributes, and sends a conditional write
-//! at their size. It either holds the [`LockKind::Append`] lock, or sends [`GetAppendStatus`] between the two.
+//! at their size. An append of several pieces needs the `Exclusive` lease. Before feature version 4, a client instead
+//! either holds the [`LockKind::Append`] lock, or sends [`GetAppendStatus`] between the two.
 
 mod access_times;
 mod acl;

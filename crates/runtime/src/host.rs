@@ -28,6 +28,10 @@ pub trait Host: Send + Sync {
     fn get_boot_time(&self) -> Duration;
     /// See [`crate::is_safeguard_enabled`].
     fn is_safeguard_enabled(&self, safeguard: Safeguard) -> bool;
+    /// See [`is_upgrade_simulated`].
+    fn is_upgrade_simulated(&self) -> bool {
+        false
+    }
     /// See [`crate::record_coverage`].
     fn record_coverage(&self, name: &'static str);
     /// See [`crate::record_measurement`].
@@ -44,6 +48,11 @@ tokio::task_local! {
 
 pub(crate) fn get_host() -> Option<Arc<dyn Host>> {
     HOST.try_with(Arc::clone).ok()
+}
+
+/// Returns `false`, except in a simulation whose cluster is created with the previous release's feature version.
+pub fn is_upgrade_simulated() -> bool {
+    get_host().is_some_and(|host| host.is_upgrade_simulated())
 }
 
 /// Directs the instrumentation of each task to its host.

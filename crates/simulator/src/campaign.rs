@@ -51,7 +51,6 @@ pub const SAFEGUARDS: &[Safeguard] = &[
     Safeguard::LeaseRecall,
     Safeguard::LeaseGuardWait,
     Safeguard::SaveAnnouncement,
-    Safeguard::WatchRenewal,
     Safeguard::DirectoryRecall,
     Safeguard::DirectoryLeaseExpiry,
     Safeguard::LeaderGracePeriod,

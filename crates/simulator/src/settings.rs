@@ -51,6 +51,8 @@ pub struct Settings {
     pub coding: SetCoding,
     pub coding_intervals: CodingIntervals,
     pub actor_counts: ActorCounts,
+    /// Whether the cluster has the previous release's feature version, until a scenario finishes the upgrade.
+    pub is_upgrade_simulated: bool,
 }
 
 impl Settings {
@@ -101,6 +103,7 @@ impl Settings {
                 request_interval: draw_seconds([0, 1, 10]),
             },
             actor_counts: ActorCounts::draw(world),
+            is_upgrade_simulated: false,
         };
         if let Some(domain_count @ 4..) = settings.domain_count
             && world.draw_bool(0.4)

@@ -42,6 +42,7 @@ fn missing_epoch_check_is_detected() {
 fn unordered_append_is_detected() {
     require_detection(Safeguard::AppendToken, "appends_beside_size_changes");
     require_detection(Safeguard::ResizeLock, "appends_beside_size_changes");
+    require_detection(Safeguard::ResizeLock, "appends_beside_size_changes_before_the_upgrade");
 }
 
 #[test]
@@ -113,11 +114,6 @@ fn missing_range_revocation_is_detected() {
 #[test]
 fn missing_save_announcement_is_detected() {
     require_detection(Safeguard::SaveAnnouncement, "saves_beside_external_caches");
-}
-
-#[test]
-fn missing_watch_renewal_is_detected() {
-    require_detection(Safeguard::WatchRenewal, "saves_beside_external_caches");
 }
 
 #[test]

@@ -11,7 +11,7 @@ from harness.cluster import get_mount_path, list_names
 from harness.environment import IS_CONTROL, MIB, log_message
 from harness.files import read_file, write_file
 from harness.links import block_links, restore_links, start_filtered_cluster
-from harness.processes import Worker
+from harness.processes import Call, Worker
 
 HEADER, RECORD, ZEROS = b"h" * 100, b"r" * 100, bytes(1000)
 ZERO_RANGE_MODE = 0x10
@@ -61,13 +61,23 @@ def test_append_is_split_by_earlier_write():
     if not IS_CONTROL:
         appender.send_expression(append_expression)
     time.sleep(1)
-    os.pwrite(descriptor, b"w" * 20, 4 * MIB)
-    os.fsync(descriptor)
-    assert os.pread(descriptor, 4096, old_size) == bytes(50) + b"w" * 20
+    tails = []
+
+    def save_write():
+        os.pwrite(descriptor, b"w" * 20, 4 * MIB)
+        os.fsync(descriptor)
+        tails.append(os.pread(descriptor, 4096, old_size))
+
+    write = Call(save_write)
+    time.sleep(1)
     if IS_CONTROL:
+        write.join()
         appender.send_expression(append_expression)
     restore_links()
 
     assert appender.receive_result() == (len(RECORD), None)
-    data = os.pread(descriptor, 4096, old_size)
-    assert data == bytes(50) + b"w" * 20 + RECORD, f"the file ends with {data}"
+    write.join()
+    data, written_tail = os.pread(descriptor, 4096, old_size), bytes(50) + b"w" * 20
+    # The write either precedes the append, or waits for it and replaces a part of it.
+    assert data in [written_tail + RECORD, RECORD[:50] + b"w" * 20 + RECORD[70:]], f"the file ends with {data}"
+    assert tails == [data] or (tails == [written_tail] and data.startswith(written_tail)), f"the read returned {tails}"

@@ -16,7 +16,7 @@ RECORD, ROUND_COUNT = b"r" * 100, 200
 
 @pytest.mark.parametrize("reads_hole", [True, False])
 def test_write_into_a_later_stripe_of_the_record(reads_hole):
-    """The size after the write shows that the append has not taken effect yet."""
+    """The write either precedes the append, or waits for it and replaces one of its bytes."""
     start_filtered_cluster("--servers", 3, "--mounts", 2, "--groups", 8)
     writer, appender = os.open(get_mount_path(1, "log"), os.O_RDWR | os.O_CREAT), Worker()
     old_size = 4 * MIB - 50
@@ -28,15 +28,28 @@ def test_write_into_a_later_stripe_of_the_record(reads_hole):
     if not IS_CONTROL:
         appender.send_expression(f"os.write({descriptor}, {RECORD})")
     time.sleep(1)
-    os.pwrite(writer, b"w", 4 * MIB)
-    assert os.fstat(writer).st_size == 4 * MIB + 1
-    if reads_hole:
-        assert os.pread(writer, 50, old_size) == bytes(50)
+    results = []
+
+    def write_byte():
+        os.pwrite(writer, b"w", 4 * MIB)
+        results.append((os.fstat(writer).st_size, os.pread(writer, 50, old_size) if reads_hole else None))
+
+    write = Call(write_byte)
+    time.sleep(1)
     if IS_CONTROL:
+        write.join()
         appender.send_expression(f"os.write({descriptor}, {RECORD})")
     restore_links()
     assert appender.receive_result() == len(RECORD)
-    assert os.pread(writer, 1000, old_size) == bytes(50) + b"w" + RECORD
+    write.join()
+    [(size, head)], data = results, os.pread(writer, 1000, old_size)
+    if data[0] == 0:
+        assert data == bytes(50) + b"w" + RECORD
+        assert size in [4 * MIB + 1, old_size + len(data)]
+    else:
+        assert data == RECORD[:50] + b"w" + RECORD[51:]
+        assert size == old_size + len(RECORD), "the record has landed around an earlier write"
+    assert head in [None, data[:50]]
 
 
 @pytest.mark.xfail(reason="known issue")

@@ -165,7 +165,7 @@ impl Inode {
     ) -> Result<AppendOutcome, Error> {
         // An append is written whole.
         let _change_guards = if pieces.len() > 1 { Some((begin_change()?, prevent_withdrawal())) } else { None };
-        let options = WriteOptions { preserved_size: Some(size), append_token: Some(token), ..Default::default() };
+        let options = WriteOptions { preserved_size: Some(size), append_token: Some(token) };
         loop {
             let result =
                 self.write_shared((contents, size), &mut pieces, size, chunks, Some(predecessors), options).await;

@@ -14,9 +14,6 @@ pub(super) struct InvalidationState {
     pub announced: ChangeCursor,
     /// Whether another client can have changed the file before this one got its current lease.
     pub was_shared: bool,
-    invalidation_count: u64,
-    /// The `invalidation_count` at the start of the last successful [`WatchFile`].
-    watched_count: u64,
     /// The growth that waits for the next announcement.
     pub growth: Option<Growth>,
     pub is_announcing_growth: bool,
@@ -54,17 +51,6 @@ impl Inode {
         Ok(())
     }
 
-    /// Makes another client's next save invalidate the external cache.
-    pub async fn watch_data(&self) -> Result<(), Error> {
-        let InvalidationState { invalidation_count, watched_count, .. } = self.state.lock().invalidation;
-        if watched_count < invalidation_count && is_safeguard_enabled(Safeguard::WatchRenewal) {
-            self.send_watch().await?;
-            let watched_count = &mut self.state.lock().invalidation.watched_count;
-            *watched_count = invalidation_count.max(*watched_count);
-        }
-        Ok(())
-    }
-
     /// Fences the external cache's copy of the file. The session must have ended.
     pub async fn discard_external_cache(&self) {
         if let Some(cache) = self.session.resources.external_cache.get() {
@@ -81,7 +67,6 @@ impl Inode {
         let Some(cache) = self.session.resources.external_cache.get() else { return };
         {
             let mut state = self.state.lock();
-            state.invalidation.invalidation_count += 1;
             state.invalidation.was_shared = true;
             state.size.bounds.record_announcement(size);
             if let Some(Growth { contents, epoch, end_offset }) = growth {

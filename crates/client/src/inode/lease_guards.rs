@@ -42,6 +42,12 @@ impl Drop for GuardRecall<'_> {
 }
 
 impl State {
+    /// Returns whether the lease satisfies `demand`, and records its use.
+    fn try_use_lease(&mut self, demand: LeaseDemand) -> bool {
+        self.was_lease_used = true;
+        self.lease.satisfies(demand)
+    }
+
     pub(super) fn fail_waiters(&mut self, error: &Error) {
         for sender in self.lease_queue.take_waiters(|_| true) {
             // The call may have been cancelled.
@@ -66,20 +72,25 @@ impl Inode {
 
     /// Returns a guard if the lease satisfies `demand`, and no recall has started.
     pub fn try_hold_lease(&self, demand: LeaseDemand) -> Option<LeaseGuard> {
-        let state = self.state.lock();
-        (state.guard_recall_count == 0 && state.lease.satisfies(demand)).then(|| self.build_guard(&state))
+        let mut state = self.state.lock();
+        (state.guard_recall_count == 0 && state.try_use_lease(demand)).then(|| self.build_guard(&state))
     }
 
     /// Gives a guard to each waiter that can have one, and requests a lease for the others.
     pub(super) fn serve_waiters(self: &Arc<Self>, state: &mut State) {
         let lease = state.lease;
+        self.pass_guards(state, |demand| lease.satisfies(demand));
+        self.start_lease_requests(state);
+    }
+
+    /// Gives a guard to each waiter whose demand `is_match` accepts, unless the guards are being recalled.
+    pub(super) fn pass_guards(&self, state: &mut State, is_match: impl Fn(LeaseDemand) -> bool) {
         if state.guard_recall_count == 0 {
-            for sender in state.lease_queue.take_waiters(|demand| lease.satisfies(demand)) {
+            for sender in state.lease_queue.take_waiters(is_match) {
                 // The call may have been cancelled.
                 let _ = sender.send(Ok(self.build_guard(state)));
             }
         }
-        self.start_lease_requests(state);
     }
 
     /// Signals the guards, and waits until all are dropped. The lease lock must not be held.
@@ -155,7 +166,7 @@ impl Inode {
         let mut _guard = None;
         loop {
             let lease_guard = acquire_lock().await;
-            if self.get_lease().satisfies(demand) {
+            if self.state.lock().try_use_lease(demand) {
                 return Ok(lease_guard);
             }
             drop((lease_guard, _guard.take()));

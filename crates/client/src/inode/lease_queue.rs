@@ -24,6 +24,8 @@ pub(super) enum LeaseEvent<W> {
     Suspended,
     /// The client sends a `ReleaseLease` or `DemandLease`, which ends every earlier grant.
     RequestStarted,
+    /// That request is a `DemandLease`.
+    Demanded(LeaseDemand),
     /// That request has its reply. `next_request_id` is the lowest ID that no request has yet.
     RequestFinished { grant: Option<Grant>, next_request_id: RequestId },
     /// The client is closing its last handle.
@@ -44,6 +46,8 @@ pub(super) struct LeaseQueue<W> {
     grant: Option<Grant>,
     /// The lease of the previous grant.
     previous_lease: Option<Lease>,
+    /// Whether the last demand was `UnclaimedWrite`.
+    has_needed_unclaimed_write: bool,
     waiters: VecDeque<(LeaseDemand, W)>,
     recalled_ids: BTreeSet<RequestId>,
     /// Whether a request is in flight, and whether its grant would still be valid.
@@ -56,7 +60,16 @@ impl<W> Default for LeaseQueue<W> {
     fn default() -> Self {
         let (grant, previous_lease, waiters, recalled_ids, running_request) = Default::default();
         let min_open_id = RequestId(0);
-        Self { uses_session_lease: false, grant, previous_lease, waiters, recalled_ids, running_request, min_open_id }
+        Self {
+            uses_session_lease: false,
+            has_needed_unclaimed_write: false,
+            grant,
+            previous_lease,
+            waiters,
+            recalled_ids,
+            running_request,
+            min_open_id,
+        }
     }
 }
 
@@ -79,6 +92,7 @@ impl<W: Waiter> LeaseQueue<W> {
                 self.running_request = Some(true);
                 self.recalled_ids.clear();
             }
+            LeaseEvent::Demanded(demand) => self.has_needed_unclaimed_write = demand == LeaseDemand::UnclaimedWrite,
             LeaseEvent::RequestFinished { grant, next_request_id } => {
                 let is_valid = self.running_request.take() == Some(true);
                 (self.grant, self.min_open_id) = (grant.filter(|_| is_valid), next_request_id);
@@ -123,6 +137,12 @@ impl<W: Waiter> LeaseQueue<W> {
             Some(_) if lease != Lease::Suspended || !self.uses_session_lease => Some(LeaseAction::Suspend),
             // A client that reads between its writes would otherwise alternate between `Read` and `Range`.
             Some(LeaseDemand::Read) if self.previous_lease == Some(Lease::Range) => {
+                Some(LeaseAction::Demand(LeaseDemand::UnclaimedWrite))
+            }
+            // Two such clients would otherwise take turns at `Range` and `Exclusive`.
+            Some(LeaseDemand::Write)
+                if self.previous_lease == Some(Lease::Exclusive) && self.has_needed_unclaimed_write =>
+            {
                 Some(LeaseAction::Demand(LeaseDemand::UnclaimedWrite))
             }
             Some(demand) => Some(LeaseAction::Demand(demand)),

@@ -1,9 +1,9 @@
 //! Runs the actions of a file's [`LeaseQueue`](super::lease_queue::LeaseQueue): releases and demands, one at a time.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use epochfs_protocol::metadata::{DemandResult, Grant, Lease, LeaseDemand, MetadataError, Operation, Outcome};
+use epochfs_protocol::metadata::{DemandResult, Grant, Lease, LeaseDemand, MetadataError, Operation, Outcome, Sharing};
 use epochfs_runtime::{record_coverage, spawn};
 use epochfs_types::RequestId;
 use tokio::time::Instant;
@@ -17,6 +17,10 @@ use crate::Error;
 /// for a file could spend all their time on handovers.
 const MIN_HOLD_TIME: Duration = Duration::from_millis(10);
 const MAX_HOLD_TIME: Duration = Duration::from_millis(100);
+
+/// An `Exclusive` lease of a shared file is released after this time without use, and at most twice that. A client that is
+/// paused afterwards then delays no other.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl Inode {
     /// Answers a recall of the lease that `granted_by` has granted. That request has finished.
@@ -69,8 +73,9 @@ impl Inode {
         }
         let action = state.lease_queue.select_action(state.lease);
         state.has_lease_task = action.is_some();
-        if let Some(LeaseAction::Demand(_)) = action {
+        if let Some(LeaseAction::Demand(demand)) = action {
             state.lease_queue.apply_event(LeaseEvent::RequestStarted);
+            state.lease_queue.apply_event(LeaseEvent::Demanded(demand));
         }
         action
     }
@@ -110,7 +115,6 @@ impl Inode {
         if let Some(deadline) = hold_deadline {
             tokio::time::timeout_at(deadline, self.guards.closed()).await.ok();
         }
-        let _hold_recall = if self.get_lease() == Lease::Exclusive { self.flush_external_cache().await } else { None };
         let _recall = self.recall_guards().await;
         let _lease_guard = self.lease_lock.write().await;
         // It can trim the file, which needs the lease.
@@ -154,14 +158,39 @@ impl Inode {
                 let hold_deadline = Instant::now() + start_time.elapsed().clamp(MIN_HOLD_TIME, MAX_HOLD_TIME);
                 {
                     let state = &mut *self.state.lock();
-                    (state.hold_deadline, state.invalidation.was_shared) = (Some(hold_deadline), true);
+                    state.hold_deadline = Some(hold_deadline);
+                    state.invalidation.was_shared |= grant.is_none_or(|grant| grant.sharing != Sharing::None);
                 }
                 self.finish_lease_request(grant);
+                if let LeaseDemand::Shrink(_) = demand {
+                    // The grant can be a `Range` lease, under which these calls check the size again.
+                    self.pass_guards(&mut self.state.lock(), |demand| matches!(demand, LeaseDemand::Shrink(_)));
+                }
+                if let Some(grant) =
+                    grant.filter(|grant| grant.lease == Lease::Exclusive && grant.sharing != Sharing::None)
+                {
+                    spawn(Self::release_idle_lease(Arc::downgrade(self), grant));
+                }
                 Ok(())
             }
             result => {
                 self.finish_lease_request(None);
                 ignore_closed_file(result.and_then(|(outcome, _)| Err(Error::from_unexpected_reply(outcome))))
+            }
+        }
+    }
+
+    async fn release_idle_lease(inode: Weak<Self>, grant: Grant) {
+        loop {
+            tokio::time::sleep(IDLE_TIMEOUT).await;
+            let Some(inode) = inode.upgrade().filter(|inode| inode.state.lock().lease_queue.get_grant() == Some(grant))
+            else {
+                return;
+            };
+            let was_used = std::mem::take(&mut inode.state.lock().was_lease_used);
+            if !was_used && inode.guards.is_closed() && inode.lease_lock.try_write().is_ok() {
+                record_coverage("lease: released when idle");
+                return inode.recall_lease(grant.granted_by);
             }
         }
     }

@@ -88,7 +88,6 @@ impl Inode {
             state.claims.drop_all();
         }
         self.discard_cached_data();
-        self.session.resources.report_lease_loss(self.id);
         Ok(())
     }
 }

@@ -38,15 +38,10 @@ impl Drop for OverlayGuard<'_> {
 
 impl Inode {
     /// Returns the bytes of `range` that lie before the end of the file. `range` is not empty.
-    pub async fn read(
-        self: &Arc<Self>,
-        range: Range<u64>,
-        plan: &ReadPlan,
-        ignores_range_locks: bool,
-    ) -> Result<Vec<Bytes>, Error> {
+    pub async fn read(self: &Arc<Self>, range: Range<u64>, plan: &ReadPlan) -> Result<Vec<Bytes>, Error> {
         let _lease_guard = self.lock_lease_shared(LeaseDemand::Read).await?;
         if self.get_lease() == Lease::Uncached {
-            return self.read_uncached(range, ignores_range_locks).await;
+            return self.read_uncached(range).await;
         }
         let (contents, size) = self.resolve_size().await?;
         let range = range.start..range.end.min(size);
@@ -91,7 +86,7 @@ impl Inode {
     }
 
     async fn read_exact_range(&self, layout: Layout, range: &Range<u64>) -> Result<ExtentMap, Error> {
-        let results = self.read_pieces(layout, range.clone(), false).await?;
+        let results = self.read_pieces(layout, range.clone()).await?;
         let mut extents = ExtentMap::default();
         extents.insert_chunks(
             range.start,
@@ -105,11 +100,7 @@ impl Inode {
     ///
     /// A hole counts as zeros only if the file was known to extend beyond it *before* the read, and at the read's epoch.
     /// Otherwise a write that lands between the read and the size query, or a lost write, would appear as zeros.
-    async fn read_uncached(
-        self: &Arc<Self>,
-        range: Range<u64>,
-        ignores_range_locks: bool,
-    ) -> Result<Vec<Bytes>, Error> {
+    async fn read_uncached(self: &Arc<Self>, range: Range<u64>) -> Result<Vec<Bytes>, Error> {
         let storage = &self.session.resources.storage;
         let mut queried_size = None;
         loop {
@@ -123,7 +114,7 @@ impl Inode {
             let probe =
                 split_into_requests(contents.layout, bounds.get_latest_size().max(range.start)..range.end).next();
             let end = current_size.or(probe.map(|probe| probe.end)).map_or(range.end, |end| end.min(range.end));
-            let results = match self.read_pieces(contents.layout, range.start..end, ignores_range_locks).await {
+            let results = match self.read_pieces(contents.layout, range.start..end).await {
                 // The unreadable part may lie beyond the end of the file: a group that has lost data refuses holes.
                 Err(Error::Data(DataError::Unreadable)) if current_size.is_none() => {
                     record_coverage("read: retried within the current size");
@@ -147,13 +138,8 @@ impl Inode {
         }
     }
 
-    async fn read_pieces(
-        &self,
-        layout: Layout,
-        range: Range<u64>,
-        ignores_range_locks: bool,
-    ) -> Result<Vec<ReadResult>, Error> {
-        let reader = Reader { ignores_range_locks, ..self.get_reader() };
+    async fn read_pieces(&self, layout: Layout, range: Range<u64>) -> Result<Vec<ReadResult>, Error> {
+        let reader = self.get_reader();
         let read_piece = |piece| self.session.resources.storage.read(layout, piece, reader);
         let reads = stream::iter(split_into_requests(layout, range)).map(read_piece);
         self.session.observe_result(reads.buffered(MAX_CONCURRENT_REQUEST_COUNT).try_collect().await)

@@ -8,12 +8,16 @@ use epochfs_protocol::metadata::{Lease, LeaseDemand, LockMode, MetadataError, Op
 use epochfs_runtime::{Safeguard, is_safeguard_enabled};
 use futures::FutureExt;
 use futures::future::join_all;
+use tokio::sync::RwLockWriteGuard;
 
 use super::Inode;
 use super::size_bounds::Durability;
 use super::write::{clip_pieces, remove_written_pieces};
 use crate::Error;
 use crate::call_token::{begin_change, run_until_withdrawn};
+
+/// After this many attempts under a `Range` lease, a change of the size demands the `Exclusive` lease.
+const MAX_SHARED_RESIZE_COUNT: usize = 2;
 
 impl Inode {
     /// Sets the size. With `is_grow_only`, a larger size is kept. `known_error_count` is for [`Self::check_hole`].
@@ -23,20 +27,36 @@ impl Inode {
         {
             return Ok(());
         }
+        if !is_safeguard_enabled(Safeguard::ResizeLock) {
+            let _lease_guard = self.lock_lease_exclusively(LeaseDemand::UnclaimedWrite).await?;
+            return self.apply_resize(size, is_grow_only, known_error_count).await;
+        }
         // Ranks often all set the same size, which must not take one handover of the exclusive lease for each of them.
-        let is_growth = is_grow_only || size >= self.get_size().await?;
-        let demand = if is_growth { LeaseDemand::Growth } else { LeaseDemand::Exclusive };
-        let mut lease_guard = self.lock_lease_exclusively(demand).await?;
-        if self.get_lease() == Lease::Range {
-            if self.grow_under_range_lease(size, known_error_count).await? {
+        let is_size_queried = !is_grow_only && !self.get_lease().satisfies(LeaseDemand::Growth);
+        let mut may_grow = !is_size_queried || size >= self.get_size().await?;
+        for _ in 0..MAX_SHARED_RESIZE_COUNT {
+            let demand = if may_grow { LeaseDemand::Growth } else { LeaseDemand::Shrink(self.get_known_size().0) };
+            let _lease_guard = self.lock_lease_for_resize(demand).await?;
+            if self.get_lease() == Lease::Exclusive {
+                return self.apply_resize(size, is_grow_only, known_error_count).await;
+            }
+            // Only a size from under this lease counts, because an append can have followed an earlier one.
+            let is_growth = is_grow_only || size >= self.resolve_size().await?.1;
+            if is_growth && self.grow_under_range_lease(size, known_error_count).await? {
                 return Ok(());
             }
-            drop(lease_guard);
-            lease_guard = self.lock_lease_exclusively(LeaseDemand::Exclusive).await?;
+            may_grow = false;
         }
-        let result = self.apply_resize(size, is_grow_only, known_error_count).await;
-        drop(lease_guard);
-        result
+        let _lease_guard = self.lock_lease_exclusively(LeaseDemand::Exclusive).await?;
+        self.apply_resize(size, is_grow_only, known_error_count).await
+    }
+
+    /// Holds the lease lock exclusively, under the `Range` or `Exclusive` lease that `demand` gets.
+    async fn lock_lease_for_resize(self: &Arc<Self>, demand: LeaseDemand) -> Result<RwLockWriteGuard<'_, ()>, Error> {
+        let guard = if self.get_lease().satisfies(demand) { None } else { Some(self.hold_lease(demand).await?) };
+        // It must not be held during another demand.
+        let _guard = guard.filter(|guard| guard.get_lease().satisfies(LeaseDemand::Growth));
+        self.lock_lease_exclusively(LeaseDemand::Growth).await
     }
 
     /// Returns false if a trim waits for the `Range` leases. The lease lock must be held exclusively.
@@ -50,7 +70,7 @@ impl Inode {
         }
     }
 
-    /// Like [`Self::resize`], before feature version 4. Returns false if the lease has come to belong to the session.
+    /// Like [`Self::resize`], while the handles have leases. Returns false if the lease has come to belong to the session.
     async fn resize_under_handle_leases(
         self: &Arc<Self>,
         size: u64,

@@ -109,7 +109,6 @@ impl Session {
         tracing::info!(session_id = %self.id, "the session has ended");
         for inode in self.list_inodes() {
             inode.discard_cached_data();
-            self.resources.report_lease_loss(inode.id);
         }
         join_all(self.list_inodes().iter().map(|inode| inode.discard_external_cache())).await;
         if is_refused {

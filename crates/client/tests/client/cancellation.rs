@@ -1,6 +1,6 @@
 //! A call whose future is dropped takes effect before the later calls, or not at all.
 
-use std::io::{self, Write};
+use std::io;
 use std::time::Duration;
 
 use epochfs_client::metadata::{InodeId, Lock, LockKind, LockMode};
@@ -11,7 +11,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::cluster::{read_all, run_with_cluster};
-use crate::sharing::open_on_new_clients;
+use crate::sharing::{open_on_new_clients, open_unbuffered};
 
 const ROUND_COUNT: usize = 10;
 /// It exceeds each step of a handshake.
@@ -183,21 +183,23 @@ fn cancelled_change_keeps_a_later_change_of_another_client() {
     });
 }
 
-/// Expected failure: see the known issues in the README. It is only reported.
+/// Until a sync has returned, a dropped write is concurrent with the calls of other clients.
 #[test]
-fn cancelled_shared_write_keeps_a_later_write_of_another_client() {
+fn cancelled_shared_write_precedes_a_write_after_the_next_sync() {
     run_with_cluster(async |cluster| {
-        let [file, other_file] = &open_on_new_clients(cluster, 2).await[..] else { unreachable!() };
+        let [file, other_file] = &open_unbuffered(cluster, 2).await[..] else { unreachable!() };
         let lock = other_file.lock_stored_range(0..5).await.unwrap();
         tokio::time::timeout(Duration::from_millis(300), file.write(0, "early".into())).await.ok();
-        other_file.write(0, "later".into()).await.unwrap();
-        other_file.sync().await.unwrap();
-        drop(lock);
+        let overwrite = async {
+            file.sync().await.unwrap();
+            other_file.write(0, "later".into()).await.unwrap();
+        };
+        let unlock = async {
+            tokio::time::sleep(Duration::from_millis(300)).await;
+            drop(lock);
+        };
+        tokio::join!(overwrite, unlock);
         file.sync().await.unwrap();
-        let data = read_all(other_file).await;
-        if data != b"later" {
-            assert_eq!(data, b"early");
-            writeln!(io::stderr(), "expected failure: a cancelled write replaced a later one").unwrap();
-        }
+        assert_eq!(read_all(other_file).await, b"later");
     });
 }

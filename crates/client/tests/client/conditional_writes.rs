@@ -1,6 +1,5 @@
 //! Appends and other conditional writes beside another client's plain writes. Range locks force the races.
 
-use std::io::{self, Write};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -8,7 +7,7 @@ use epochfs_client::{ClientOptions, File, OpenOptions};
 use futures::future::join_all;
 
 use crate::cluster::{Cluster, STRIPE_BYTES, generate_data, read_all, run_with_cluster, wait_until};
-use crate::sharing::open_on_new_clients;
+use crate::sharing::{end_buffering, open_on_new_clients, open_unbuffered};
 
 /// The time that a call gets to reach a lock. With too little, a test still passes, but misses its race.
 const ARRIVAL_DELAY: Duration = Duration::from_millis(300);
@@ -17,7 +16,7 @@ const ARRIVAL_DELAY: Duration = Duration::from_millis(300);
 fn append_follows_a_write_that_has_overtaken_its_size_query() {
     for write_offset in [0, 1000] {
         run_with_cluster(async |cluster| {
-            let [appender, writer] = &open_on_new_clients(cluster, 2).await[..] else { unreachable!() };
+            let [appender, writer] = &open_unbuffered(cluster, 2).await[..] else { unreachable!() };
             let lock = writer.lock_stored_range(0..STRIPE_BYTES).await.unwrap();
             let (append, ()) = tokio::join!(appender.append("append".into()), async {
                 tokio::time::sleep(ARRIVAL_DELAY).await;
@@ -33,7 +32,7 @@ fn append_follows_a_write_that_has_overtaken_its_size_query() {
 #[test]
 fn write_into_a_later_stripe_waits_for_a_delayed_append() {
     run_with_cluster(async |cluster| {
-        let [appender, writer] = &open_on_new_clients(cluster, 2).await[..] else { unreachable!() };
+        let [appender, writer] = &open_unbuffered(cluster, 2).await[..] else { unreachable!() };
         let lock = writer.lock_stored_range(0..STRIPE_BYTES).await.unwrap();
         let write_byte = async {
             tokio::time::sleep(ARRIVAL_DELAY).await;
@@ -41,93 +40,85 @@ fn write_into_a_later_stripe_waits_for_a_delayed_append() {
         };
         let query_size = async {
             tokio::time::sleep(2 * ARRIVAL_DELAY).await;
-            let size = writer.get_size().await?;
-            // The append's lock is younger, so it is valid while this one is.
-            let size = lock.is_valid().then_some(size);
+            let size = writer.get_size().await;
             drop(lock);
-            Ok(size)
+            size
         };
-        let append = appender.append(generate_data(1, 2 * STRIPE_BYTES));
-        let (offset, (), size) = tokio::try_join!(append, write_byte, query_size).unwrap();
-        assert!(offset > 0 || size.unwrap_or(0) == 0, "the offset is 0, but the size before the append was {size:?}");
+        let data = generate_data(1, 2 * STRIPE_BYTES);
+        let (offset, (), size) = tokio::try_join!(appender.append(data.clone()), write_byte, query_size).unwrap();
+        assert!(offset > 0 || size != STRIPE_BYTES + 1, "the offset is 0, but the size before the append was {size}");
+        let mut expected = [&vec![0; offset as usize][..], &data].concat();
+        expected[STRIPE_BYTES as usize] = b'w';
+        assert!(read_all(writer).await == expected, "wrong bytes after an append at offset {offset}");
     });
 }
 
-/// Expected failure: see the known issues in the README. It is only reported.
 #[test]
-fn append_follows_a_write_after_the_expiry_of_its_range_lock() {
+fn append_follows_a_write_that_has_returned_while_its_stripes_were_locked() {
     run_with_cluster(async |cluster| {
-        let [appender, writer] = &open_on_new_clients(cluster, 2).await[..] else { unreachable!() };
+        let [appender, writer] = &open_unbuffered(cluster, 2).await[..] else { unreachable!() };
         let last_lock = writer.lock_stored_range(2 * STRIPE_BYTES..3 * STRIPE_BYTES).await.unwrap();
         let (offset, size) = tokio::join!(appender.append(generate_data(1, 3 * STRIPE_BYTES)), async {
-            // This makes `_first_lock` outlast the append's lock of the second stripe.
+            // This makes `_first_lock` outlast any lock that the append has taken.
             tokio::time::sleep(10 * ARRIVAL_DELAY).await;
             let _first_lock = writer.lock_stored_range(0..STRIPE_BYTES).await.unwrap();
             drop(last_lock);
             writer.write(STRIPE_BYTES, "w".into()).await.unwrap();
             writer.get_size().await.unwrap()
         });
-        if offset.unwrap() == 0 && size == STRIPE_BYTES + 1 {
-            writeln!(io::stderr(), "expected failure: an append started below an earlier size").unwrap();
-        }
+        assert!(offset.unwrap() > 0 || size > STRIPE_BYTES + 1, "an append has started below an earlier size");
     });
 }
 
-/// Returns the files for [`interrupt_append`]. The first takes no range locks, like an appender whose locks have expired.
-async fn open_for_interrupted_append(cluster: &Cluster) -> [File; 2] {
+/// Many times the appender's write buffer, so that the append takes several steps.
+const LONG_APPEND_BYTES: u64 = 16 << 20;
+
+/// Starts `intervene` on another client's file during an append, and returns the data of the append and of the file.
+async fn interrupt_append(cluster: &Cluster, intervene: impl AsyncFnOnce(&File)) -> (Bytes, Vec<u8>) {
     let [other_file] = open_on_new_clients(cluster, 1).await.try_into().unwrap();
-    let options = ClientOptions { buffer_shared_writes: true, ..cluster.options.clone() };
+    let options = ClientOptions { write_buffer_bytes: 1 << 20, ..cluster.options.clone() };
     let client = cluster.connect_with_options(options).await;
-    [client.open_inode(other_file.get_inode(), OpenOptions::WRITE).await.unwrap(), other_file]
-}
-
-/// Runs `intervene` between the first piece of an append of `data` and the second, which is in another stripe.
-async fn interrupt_append(appender: &File, writer: &File, data: &Bytes, intervene: impl AsyncFnOnce()) {
-    let lock = writer.lock_stored_range(STRIPE_BYTES..2 * STRIPE_BYTES).await.unwrap();
-    let (append, ()) = tokio::join!(appender.append(data.clone()), async {
-        wait_until(async || writer.get_size().await.unwrap() == STRIPE_BYTES).await;
-        intervene().await;
-        drop(lock);
+    let appender = client.open_inode(other_file.get_inode(), OpenOptions::WRITE).await.unwrap();
+    end_buffering(&[&appender, &other_file]).await;
+    let data = generate_data(1, LONG_APPEND_BYTES);
+    let (offset, ()) = tokio::join!(appender.append(data.clone()), async {
+        wait_until(async || other_file.get_size().await.unwrap() > 0).await;
+        intervene(&other_file).await;
     });
-    assert_eq!(append, Ok(0));
+    assert_eq!(offset, Ok(0));
+    (data, read_all(&other_file).await)
 }
 
 #[test]
-fn later_stripe_of_an_append_keeps_the_writes_that_have_overtaken_it() {
+fn later_stripe_of_an_append_keeps_the_writes_that_follow_its_start() {
     run_with_cluster(async |cluster| {
-        let [appender, writer] = &open_for_interrupted_append(cluster).await;
-        let data = generate_data(1, 3 * STRIPE_BYTES);
-        let offsets = [STRIPE_BYTES, STRIPE_BYTES + 70_000, 2 * STRIPE_BYTES + 9, 3 * STRIPE_BYTES - 5];
-        interrupt_append(appender, writer, &data, async || {
+        let offsets =
+            [LONG_APPEND_BYTES - 5, LONG_APPEND_BYTES - STRIPE_BYTES, LONG_APPEND_BYTES / 2 + 9, STRIPE_BYTES];
+        let write_words = async |writer: &File| {
             for offset in offsets {
                 writer.write(offset, "write".into()).await.unwrap();
             }
-        })
-        .await;
+        };
+        let (data, actual) = interrupt_append(cluster, write_words).await;
         let mut expected = data.to_vec();
         offsets.iter().for_each(|offset| expected[*offset as usize..][..5].copy_from_slice(b"write"));
-        assert!(read_all(writer).await == expected);
+        assert!(actual == expected);
     });
 }
 
 #[test]
-fn append_without_the_lock_does_not_start_inside_a_longer_one() {
+fn short_append_does_not_start_inside_a_longer_one() {
     run_with_cluster(async |cluster| {
-        let [appender, writer] = &open_for_interrupted_append(cluster).await;
-        let (data, mut short_append) = (generate_data(1, 2 * STRIPE_BYTES), Box::pin(writer.append("short".into())));
-        interrupt_append(appender, writer, &data, async || {
-            assert!(tokio::time::timeout(ARRIVAL_DELAY, &mut short_append).await.is_err());
-        })
-        .await;
-        assert_eq!(short_append.await, Ok(2 * STRIPE_BYTES));
-        assert!(read_all(writer).await == [&data[..], b"short"].concat());
+        let append = async |writer: &File| assert_eq!(writer.append("short".into()).await, Ok(LONG_APPEND_BYTES));
+        let (data, actual) = interrupt_append(cluster, append).await;
+        assert!(actual == [&data[..], b"short"].concat());
     });
 }
 
 #[test]
 fn write_into_a_hole_ends_before_the_stripe_in_which_it_would_replace_data() {
     run_with_cluster(async |cluster| {
-        let [first, second] = &open_on_new_clients(cluster, 2).await[..] else { unreachable!() };
+        let [first, second] = &open_unbuffered(cluster, 2).await[..] else { unreachable!() };
         first.write(STRIPE_BYTES + 100, "first".into()).await.unwrap();
         let write_bytes = async |offset, length| second.write_into_hole(offset, vec![vec![7; length].into()]).await;
         assert_eq!(write_bytes(STRIPE_BYTES - 10, 111).await, Ok(STRIPE_BYTES));
@@ -155,41 +146,17 @@ fn append_keeps_a_write_of_its_client_that_waits_for_the_write_buffer() {
 }
 
 #[test]
-fn page_transfers_ignore_a_range_lock() {
-    run_with_cluster(async |cluster| {
-        let [holder, other] = &open_on_new_clients(cluster, 2).await[..] else { unreachable!() };
-        holder.write(0, "old".into()).await.unwrap();
-        // A transfer that waits outlasts the lock in every attempt, and a stall or a new route only in one.
-        for _ in 0..5 {
-            let lock = holder.lock_stored_range(0..STRIPE_BYTES).await.unwrap();
-            other.write_within_size(0, "new".into()).await.unwrap();
-            assert_eq!(other.read_pages(0, 3).await.unwrap().concat(), b"new");
-            if lock.is_valid() {
-                return;
-            }
-        }
-        panic!("a transfer has waited for the expiry of the lock");
-    });
-}
-
-#[test]
 fn truncation_waits_for_the_last_piece_of_an_append() {
     run_with_cluster(async |cluster| {
-        let [appender, resizer] = &open_for_interrupted_append(cluster).await;
-        let (data, mut truncation) = (generate_data(1, 2 * STRIPE_BYTES), Box::pin(resizer.set_size(50)));
-        interrupt_append(appender, resizer, &data, async || {
-            assert!(tokio::time::timeout(ARRIVAL_DELAY, &mut truncation).await.is_err());
-        })
-        .await;
-        truncation.await.unwrap();
-        assert_eq!(read_all(resizer).await, data[..50]);
+        let (data, actual) = interrupt_append(cluster, async |resizer| resizer.set_size(50).await.unwrap()).await;
+        assert_eq!(actual, data[..50]);
     });
 }
 
 #[test]
 fn appends_finish_beside_a_sequential_writer() {
     run_with_cluster(async |cluster| {
-        let [appender, writer] = &open_on_new_clients(cluster, 2).await[..] else { unreachable!() };
+        let [appender, writer] = &open_unbuffered(cluster, 2).await[..] else { unreachable!() };
         let write_sequentially = async {
             for offset in (0..).step_by(100) {
                 writer.write(offset, vec![1; 100].into()).await.unwrap();
@@ -218,6 +185,7 @@ fn append_follows_a_sparse_write_after_many_lost_races() {
                 (race_count.to_string(), [cluster.connect_client().await, cluster.connect_client().await]);
             let writer = clients[0].open_path(&path, OpenOptions::CREATE).await.unwrap();
             let appender = clients[1].open_path(&path, OpenOptions::WRITE).await.unwrap();
+            end_buffering(&[&writer, &appender]).await;
             let mut lock = writer.lock_stored_range(0..STRIPE_BYTES).await.unwrap();
             let (result, ()) = tokio::join!(appender.append("a".into()), async {
                 for offset in 0..race_count {
@@ -237,6 +205,6 @@ fn append_follows_a_sparse_write_after_many_lost_races() {
             let offset = result.unwrap();
             assert!(offset <= race_count || offset > SPARSE_OFFSET, "the offset is {offset} after {race_count} races");
         };
-        join_all([31, 32, 33, 60].map(run_races)).await;
+        join_all([15, 16, 17, 31, 32, 33, 60].map(run_races)).await;
     });
 }

@@ -121,7 +121,8 @@ fn read_beside_a_buffered_shared_write_returns_no_zeros() {
         let options = ClientOptions { buffer_shared_writes: true, ..cluster.options.clone() };
         let (writer, reader) = (cluster.connect_with_options(options).await, cluster.connect_client().await);
         let file = writer.open_path(PATH, OpenOptions::CREATE).await.unwrap();
-        let _reader_file = reader.open_path(PATH, OpenOptions::READ).await.unwrap();
+        let reader_file = reader.open_path(PATH, OpenOptions::READ).await.unwrap();
+        crate::sharing::end_buffering(&[&file, &reader_file]).await;
         for offset in 0..10 {
             let (chunks, result) = tokio::join!(biased; file.read(offset, 1), file.write(offset, "x".into()));
             result.unwrap();

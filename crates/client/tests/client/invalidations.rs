@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use epochfs_client::metadata::InodeId;
-use epochfs_client::{ExternalCache, File, LeaseHold, OpenOptions};
+use epochfs_client::{ExternalCache, File, OpenOptions};
 use futures::future::BoxFuture;
 
 use crate::cluster::{Cluster, generate_data, run_with_cluster};
@@ -78,47 +78,15 @@ fn saves_within_the_size_do_not_notify_clients_that_cache_no_data() {
 }
 
 #[test]
-fn each_watch_causes_one_invalidation() {
+fn only_a_save_that_changes_the_size_is_announced_again() {
     run_with_cluster(async |cluster| {
         let (files, caches) = open_on_new_clients(cluster, 2).await;
-        for watch_count in 1..=3 {
-            files[1].watch_data().await.unwrap();
+        for rank in 0..3 {
             for _ in 0..3 {
-                write_rank(&files[0], 0).await;
+                write_rank(&files[0], rank).await;
                 files[0].sync().await.unwrap();
-                assert_eq!(count_invalidations(&caches), watch_count);
+                assert_eq!(count_invalidations(&caches), rank + 1);
             }
         }
-    });
-}
-
-/// Retains a write under a lease hold, as a mount does with the last block of a call.
-#[derive(Default)]
-struct RetainingCache(tokio::sync::Mutex<Option<(Arc<File>, LeaseHold)>>);
-
-impl ExternalCache for RetainingCache {
-    fn invalidate_file(&self, _: InodeId, _: u64) -> BoxFuture<'_, ()> {
-        Box::pin(async {})
-    }
-
-    fn release_lease_holds(&self, _: InodeId) -> BoxFuture<'_, bool> {
-        Box::pin(async {
-            if let Some((file, _hold)) = self.0.lock().await.take() {
-                write_rank(&file, 0).await;
-            }
-            true
-        })
-    }
-}
-
-#[test]
-fn lease_is_returned_only_after_the_cache_has_released_its_hold() {
-    run_with_cluster(async |cluster| {
-        let (client, cache) = (cluster.connect_client().await, Arc::new(RetainingCache::default()));
-        client.set_external_cache(cache.clone()).unwrap();
-        let file = Arc::new(client.open_path("/file", OpenOptions::CREATE).await.unwrap());
-        *cache.0.lock().await = Some((file.clone(), file.hold_exclusive_lease().unwrap()));
-        let reader = cluster.connect_client().await.open_path("/file", OpenOptions::READ).await.unwrap();
-        assert_eq!(reader.read(0, RANK_BYTES).await.unwrap().concat(), generate_data(0, RANK_BYTES));
     });
 }

@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use epochfs_client::metadata::Lease;
-use epochfs_client::{File, LeaseGuard};
+use epochfs_client::{File, LeaseGuard, OpenOptions};
 use futures::future::join_all;
 use tokio::time::timeout;
 
-use crate::cluster::{read_all, run_with_cluster};
+use crate::cluster::{read_all, run_with_cluster, wait_until};
 use crate::sharing::open_on_new_clients;
 
 /// Polls `future` until `guard` is recalled, and checks that it waits.
@@ -119,5 +119,24 @@ fn appends_under_a_held_end_are_contiguous() {
         };
         join_all(files.iter().enumerate().map(append_pairs)).await;
         assert_eq!(files[0].get_size().await, Ok(60));
+    });
+}
+
+#[test]
+fn writer_beside_idle_openers_has_the_exclusive_lease_while_it_writes() {
+    run_with_cluster(async |cluster| {
+        let [writer, _idle_writer] = &open_on_new_clients(cluster, 2).await[..] else { unreachable!() };
+        let reader = cluster.connect_client().await.open_inode(writer.get_inode(), OpenOptions::READ).await.unwrap();
+        drop(writer.demand_lease(Lease::Read).await.unwrap());
+        // The lease is released when it has been idle.
+        wait_until(async || {
+            writer.append("a".into()).await.is_ok() && writer.try_hold_lease(Lease::Exclusive).is_some()
+        })
+        .await;
+        // Each check is a use of the lease.
+        while writer.try_hold_lease(Lease::Exclusive).is_some() {
+            tokio::time::sleep(Duration::from_millis(2500)).await;
+        }
+        assert_eq!(read_all(&reader).await[0], b'a');
     });
 }

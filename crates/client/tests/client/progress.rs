@@ -1,12 +1,11 @@
 //! Calls that wait, or whose futures are not polled, do not keep other calls from returning.
 
 use std::io::{self, Write};
-use std::sync::Arc;
 use std::time::Duration;
 
-use epochfs_client::metadata::{InodeId, NewNode, Permissions};
-use epochfs_client::{ExternalCache, OpenOptions};
-use futures::future::{BoxFuture, join, try_join_all};
+use epochfs_client::OpenOptions;
+use epochfs_client::metadata::{Lease, NewNode, Permissions};
+use futures::future::{join, try_join_all};
 
 use crate::cluster::{read_all, run_with_cluster};
 
@@ -63,28 +62,14 @@ fn clients_with_more_mutations_than_slots_do_not_block_each_other() {
     });
 }
 
-/// Makes its client keep each lease until the holds are dropped.
-struct HoldingCache;
-
-impl ExternalCache for HoldingCache {
-    fn invalidate_file(&self, _: InodeId, _: u64) -> BoxFuture<'_, ()> {
-        Box::pin(async {})
-    }
-
-    fn release_lease_holds(&self, _: InodeId) -> BoxFuture<'_, bool> {
-        Box::pin(async { true })
-    }
-}
-
 /// Expected failure: see the known issues in the README. It is only reported.
 #[test]
 fn open_returns_beside_8000_waiting_opens() {
     run_with_cluster(async |cluster| {
         let (client, holder) = (cluster.connect_client().await, cluster.connect_client().await);
-        holder.set_external_cache(Arc::new(HoldingCache)).unwrap();
         let create_file = async |index: u32| holder.open_path(&index.to_string(), OpenOptions::CREATE).await;
         let files = try_join_all((0..500).map(create_file)).await.unwrap();
-        let _holds = Vec::from_iter(files.iter().map(|file| file.hold_exclusive_lease()));
+        let _holds = Vec::from_iter(files.iter().map(|file| file.try_hold_lease(Lease::Exclusive).unwrap()));
         let opens = files.iter().cycle().take(8000).map(|file| client.open_inode(file.get_inode(), OpenOptions::WRITE));
         let open_other_file = async {
             // Each 0.5 s, 512 opens return the permits of their kind.

@@ -5,7 +5,7 @@ use std::task::Poll;
 use std::time::Duration;
 
 use bytes::Bytes;
-use epochfs_client::metadata::{AttributeChanges, NewTime, Timestamp};
+use epochfs_client::metadata::{AttributeChanges, Lease, NewTime, Timestamp};
 use epochfs_client::{File, OpenOptions};
 use epochfs_types::BLOCK_SIZE_BYTES;
 use futures::future::join_all;
@@ -25,19 +25,38 @@ pub async fn open_on_new_clients(cluster: &Cluster, count: usize) -> Vec<File> {
     join_all((0..count).map(open_file)).await
 }
 
+/// Gives all `files`, which are on different clients, the `Uncached` lease. The first is writable.
+pub async fn end_buffering(files: &[&File]) {
+    // A client that is slow can find the lease released, because it was idle.
+    loop {
+        drop(files[0].demand_lease(Lease::Exclusive).await.unwrap());
+        for file in files.iter().rev() {
+            file.read(0, 1).await.unwrap();
+        }
+        if files[0].try_hold_lease(Lease::Read).is_none() {
+            return;
+        }
+    }
+}
+
+/// Like [`open_on_new_clients`], with `Uncached` leases.
+pub async fn open_unbuffered(cluster: &Cluster, count: usize) -> Vec<File> {
+    let files = open_on_new_clients(cluster, count).await;
+    end_buffering(&Vec::from_iter(&files)).await;
+    files
+}
+
 #[test]
 fn stat_sees_buffered_writes_without_a_recall_and_an_open_recalls() {
     run_with_cluster(async |cluster| {
         let (writer, reader) = (cluster.connect_client().await, cluster.connect_client().await);
-        let mut lease_losses = writer.subscribe_lease_losses();
         let written_file = writer.open_path(PATH, OpenOptions::CREATE).await.unwrap();
         written_file.write(0, "buffered".into()).await.unwrap();
         let attributes = reader.resolve_path(PATH).await.unwrap();
         assert!(attributes.size == 8 && written_file.is_cacheable());
         let read_file = reader.open_path(PATH, OpenOptions::READ).await.unwrap();
         assert_eq!(read_all(&read_file).await, b"buffered");
-        assert_eq!(lease_losses.recv().await, Ok(attributes.inode_id));
-        assert!(!written_file.is_cacheable());
+        assert!(written_file.try_hold_lease(Lease::Read).is_none());
         written_file.close().await.unwrap();
         assert_eq!(writer.resolve_path(PATH).await.unwrap().modification_time, attributes.modification_time);
         wait_until(async || read_file.is_cacheable()).await;
@@ -67,7 +86,7 @@ fn cached_data_is_dropped_when_another_client_opens_for_writing() {
 #[test]
 fn reader_of_a_growing_file_never_sees_zeros() {
     run_with_cluster(async |cluster| {
-        let files = open_on_new_clients(cluster, 2).await;
+        let files = open_unbuffered(cluster, 2).await;
         let data = generate_data(1, 100 * STRIPE_BYTES);
         let write_all = async {
             for (index, record) in data.chunks(300_001).enumerate() {

@@ -386,7 +386,10 @@ impl MapState {
             let group = Group { changed_revision: change.revision, ..Group::default() };
             self.map.groups = vec![group; group_count as usize];
             self.group_records = vec![GroupRecord::default(); group_count as usize];
-            self.map.feature_version = FeatureVersion::LATEST;
+            self.map.feature_version = match epochfs_runtime::is_upgrade_simulated() {
+                true => FeatureVersion::OLDEST_RUNNING,
+                false => FeatureVersion::LATEST,
+            };
             self.store_coding_settings(
                 CodingSettings { is_enabled: is_coding_enabled, was_enabled: is_coding_enabled, ..self.map.coding },
                 change,

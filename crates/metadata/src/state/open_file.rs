@@ -1,4 +1,4 @@
-//! The holders of one file, and the rules for the leases of handles, which opens get before feature version 4.
+//! The holders of one file, and the rules for the leases of handles, which opens get until the first demand.
 
 use std::collections::BTreeMap;
 
@@ -37,6 +37,7 @@ pub enum SessionLease {
         lease: Lease,
         ticket: u64,
         request_id: RequestId,
+        is_shrink: bool,
     },
     Granted(Grant),
 }

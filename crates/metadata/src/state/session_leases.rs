@@ -1,7 +1,7 @@
 //! Leases that belong to a session and move on demand. See `journal/design/leases-on-demand.md`.
 //!
 //! Invariant: all grants of a file have the same lease, at most one is `Exclusive`, and none exists beside a lease of
-//! a handle. Handles have leases only from opens before feature version 4.
+//! a handle. Handles have leases only from opens before the file's first demand.
 
 use epochfs_protocol::metadata::{
     DemandResult, Grant, InodeId, Lease, LeaseDemand, MetadataError, Notification, Sharing, SizeCommit,
@@ -156,12 +156,33 @@ impl State {
         if holder.session_lease != Some(SessionLease::Suspended) || holder.handles.iter().any(Handle::has_lease) {
             self.update_holder(inode_id, session_id, Holder::suspend_leases)?;
         }
-        let file = &self.open_files[&inode_id];
+        let (file, current_contents) = (&self.open_files[&inode_id], self.get_inode(inode_id)?.get_data()?.contents);
+        let (demand, is_shrink) = match demand {
+            LeaseDemand::Shrink(contents) if contents != current_contents || file.status.truncation.is_some() => {
+                (LeaseDemand::Growth, false)
+            }
+            demand => (demand, matches!(demand, LeaseDemand::Shrink(_))),
+        };
         let lease = file.select_demanded_lease(self.get_holder(inode_id, session_id)?, demand);
         let ticket = file.index.find_last_demand().map_or(0, |(ticket, _)| ticket + 1);
-        let session_lease = Some(SessionLease::Demanded { lease, ticket, request_id });
+        let session_lease = Some(SessionLease::Demanded { lease, ticket, request_id, is_shrink });
         self.update_holder(inode_id, session_id, |holder| holder.session_lease = session_lease)?;
         self.build_demand_result(inode_id, session_id, request_id)
+    }
+
+    /// Makes the waiting demands for a shrink, which another one has preceded, share a `Range` lease.
+    pub(super) fn merge_shrink_demands(&mut self, inode_id: InodeId) {
+        let file = self.open_files.get_mut(&inode_id).expect("the caller has checked that the file is open");
+        for (ticket, session_id) in Vec::from_iter(file.index.iter_demands(Lease::Exclusive)) {
+            if let Some(SessionLease::Demanded { request_id, is_shrink: true, .. }) =
+                file.holders[&session_id].session_lease
+            {
+                let session_lease =
+                    SessionLease::Demanded { lease: Lease::Range, ticket, request_id, is_shrink: false };
+                let holder = file.edit_holder(session_id, |holder| holder.session_lease = Some(session_lease));
+                self.rows.put(RowKind::Holder.get_key(inode_id.0, session_id.0), holder);
+            }
+        }
     }
 
     fn build_demand_result(

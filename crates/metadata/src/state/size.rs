@@ -224,6 +224,7 @@ impl State {
             if size < inode.size {
                 self.release_allocation(inode.get_data_mut()?, size..u64::MAX)?;
                 self.shrink_file(inode_id, &mut inode, session_id, size)?;
+                self.merge_shrink_demands(inode_id);
             }
             inode.size = size;
             self.mark_resized(inode_id, &mut inode);

@@ -5,7 +5,7 @@ use std::cmp::Ordering;
 use epochfs_types::{Epoch, RequestId};
 use serde::{Deserialize, Serialize};
 
-use super::Attributes;
+use super::{Attributes, Contents};
 
 /// What a client may do with a file's data. The order is `Suspended`, `Uncached`, `Range`, `Read`, `Exclusive`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -73,6 +73,9 @@ pub enum LeaseDemand {
     CachedRead,
     /// Any access, while no other session has any.
     Exclusive,
+    /// A lower size than these contents have. If another session shrinks them first, it is answered like `Growth`, so
+    /// that clients which all set the same size need no handover each.
+    Shrink(Contents),
 }
 
 /// Who else can have a file open during a lease. An open that exceeds it recalls the lease, and waits for that.

@@ -1,4 +1,4 @@
-//! Clients read a file through a cache without a lease, as a kernel does, while another client changes and saves it.
+//! Clients keep the size of a file without a lease, as a kernel does, while another client changes and saves it.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -28,8 +28,6 @@ const MAX_SAVE_TIME: Duration = Duration::from_secs(5);
 struct CachedFile {
     /// No read extends beyond it.
     size: u64,
-    data: Option<Vec<u8>>,
-    invalidation_count: u64,
 }
 
 #[derive(Default)]
@@ -45,10 +43,7 @@ impl ExternalCache for Cache {
     fn invalidate_file(&self, inode_id: InodeId, size: u64) -> BoxFuture<'_, ()> {
         Box::pin(async move {
             sleep(Duration::from_millis(epochfs_runtime::get_random_u64() % 50)).await;
-            self.update_file(inode_id, |file| {
-                (file.size, file.data) = (file.size.max(size), None);
-                file.invalidation_count += 1;
-            });
+            self.update_file(inode_id, |file| file.size = file.size.max(size));
         })
     }
 }
@@ -73,18 +68,8 @@ impl OpenFile {
     async fn read_through_cache(&self) -> Vec<u8> {
         let Self { file, cache, .. } = self.clone();
         run_without_error(&self.node, |_| async move {
-            let cached = cache.update_file(file.get_inode(), |cached| cached.clone());
-            if let Some(data) = cached.data {
-                return Ok(data);
-            }
-            file.watch_data().await?;
-            let data = file.read(0, cached.size).await?.concat();
-            cache.update_file(file.get_inode(), |current| {
-                if current.invalidation_count == cached.invalidation_count {
-                    current.data = Some(data.clone());
-                }
-            });
-            Ok(data)
+            let size = cache.update_file(file.get_inode(), |cached| cached.size);
+            Ok(file.read(0, size).await?.concat())
         })
         .await
     }
@@ -157,7 +142,7 @@ pub(super) async fn saves_beside_external_caches(injector: Arc<Injector>) {
             files[0].save_write(&mut expected, size, vec![value; 100]).await;
             assert!(start_time.elapsed() < MAX_SAVE_TIME, "a save of {PATH} has outlasted the pause");
             let cached = files[2].cache.update_file(files[2].file.get_inode(), |cached| cached.clone());
-            let is_current = cached.size >= expected.len() as u64 && cached.data.is_none_or(|data| data == expected);
+            let is_current = cached.size >= expected.len() as u64;
             assert!(is_current, "the paused client has a stale cache of {PATH}");
             check_caches(&files[1..2], &expected).await;
         }

@@ -86,7 +86,11 @@ pub(super) async fn evicted_write_at_an_isolated_primary(injector: Arc<Injector>
         file.sync().await.map(|()| file)
     })
     .await;
-    let (_, reader_file) = read_data(&reader, open_file(&reader, OpenOptions::READ).await).await;
+    let reader_file = open_file(&reader, OpenOptions::READ).await;
+    let file = run_without_error(&writer, |_| async move { file.hold_range(0..1, true).await.map(|_| file) }).await;
+    let (_, reader_file) = read_data(&reader, reader_file).await;
+    // Both clients are `Uncached` afterwards.
+    let (_, file) = read_data(&writer, file).await;
     sleep(4 * STEP_TIME).await;
     let (isolated_nodes, eviction_time) = ([primary, writer.clone()], 3 * cluster.settings.session_timeout);
     let isolate = injector.isolate_nodes(&isolated_nodes, &NodeKind::ALL, async {
@@ -109,4 +113,17 @@ pub(super) async fn demands_during_faults(injector: Arc<Injector>) {
     use Fault::*;
     let faults = [Crash, TriggeredCrash, Pause, Eviction, Partition, BrokenConnections, PacketDelay];
     injector.inject_faults(&faults, 2 * FAULT_PERIOD).await;
+}
+
+/// The leases of the open files pass from their handles to their sessions, between faults.
+pub(super) async fn upgrade_with_open_files(injector: Arc<Injector>) {
+    use Fault::*;
+    let (cluster, faults) = (&injector.cluster, [Crash, Pause, Eviction, InterruptedOpen, BrokenConnections]);
+    injector.inject_faults(&faults, FAULT_PERIOD / 2).await;
+    assert_eq!(cluster.world.get_coverage_count("lease: demand granted"), 0, "a lease has moved before the upgrade");
+    // It is refused until each session has shown its version to the leader.
+    while cluster.create_admin_client().finish_upgrade().await.is_err() {
+        sleep(STEP_TIME).await;
+    }
+    injector.inject_faults(&faults, FAULT_PERIOD / 2).await;
 }

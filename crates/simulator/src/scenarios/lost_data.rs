@@ -26,7 +26,7 @@ struct SharedFile {
     path: String,
     layout: Layout,
     expected_data: Vec<u8>,
-    /// Its client does not learn of the truncation, if there is one.
+    /// Before feature version 4, its client does not learn of the truncation, if there is one.
     idle_writer: (Arc<Node>, File),
     other_writer: (Arc<Node>, File),
 }
@@ -53,8 +53,12 @@ impl SharedFile {
         };
         let (idle_file, other_file) = (open_file(&idle_node).await, open_file(&other_node).await);
         let (initial_data, is_shrunk) = (data.clone().into(), data.len() as u64 > size);
+        // After a write on one client, a read on each ends the buffering.
+        let hold_range = |_| async move { idle_file.hold_range(0..1, true).await.map(|_| idle_file) };
+        let idle_file = run_without_error(&idle_node, hold_range).await;
+        let read_byte = |_| async move { other_file.read(0, 1).await.map(|_| other_file) };
+        let other_file = run_without_error(&other_node, read_byte).await;
         let idle_file = run_without_error(&idle_node, |_| async move {
-            // The read ends the `Range` leases.
             idle_file.read(0, 1).await?;
             idle_file.write(0, initial_data).await?;
             if is_shrunk { idle_file.sync().await.map(|()| idle_file) } else { Ok(idle_file) }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use epochfs_client::metadata::Lease;
 use epochfs_client::{File, OpenOptions};
 use futures::future::{join, join_all};
 use tokio::time::sleep;
@@ -89,6 +90,14 @@ impl ClientFile {
     }
 }
 
+/// Gives both files, which are on two clients, the `Uncached` lease.
+async fn end_buffering(writer: &ClientFile, reader: &ClientFile) {
+    let demand = |file: Arc<File>| async move { file.demand_lease(Lease::Exclusive).await.map(drop) };
+    writer.run_call(demand).await.expect("no server fails");
+    reader.check_no_zeros().await;
+    writer.check_no_zeros().await;
+}
+
 /// Two clients have seen the size of a write that all servers then lose. Neither may read zeros or append after them.
 pub(super) async fn size_of_a_lost_write(injector: Arc<Injector>) {
     use Sequel::*;
@@ -112,6 +121,7 @@ async fn lose_write(injector: &Injector, sequel: Sequel) -> (ClientFile, ClientF
     let observer = ClientFile::open(observer_node, path, options).await;
     let save = |file: Arc<File>| async move { file.append(SAVED_DATA.into()).await.and(file.sync().await) };
     writer.run_call(save).await.expect("no server fails");
+    end_buffering(&writer, &observer).await;
 
     let servers = cluster.list_nodes(&[NodeKind::Storage]);
     servers.iter().for_each(|node| node.machine.set_extra_disk_delay(DISK_DELAY));
@@ -175,8 +185,9 @@ pub(super) async fn growth_during_power_losses(injector: Arc<Injector>) {
             join_all(nodes.clone().map(|node| ClientFile::open(node, path.clone(), OpenOptions::CREATE)))
         };
         let (written_files, appended_files) = (open_files("written").await, open_files("appended").await);
-        // It ends the `Range` leases.
-        written_files[1].check_no_zeros().await;
+        for files in [&written_files, &appended_files] {
+            end_buffering(&files[0], &files[1]).await;
+        }
 
         let servers = cluster.list_nodes(&[NodeKind::Storage]);
         let cut_power = async {
@@ -213,8 +224,7 @@ pub(super) async fn append_after_an_unsaved_stripe(injector: Arc<Injector>) {
             file.append(vec![1; saved_bytes as usize].into()).await.and(file.sync().await)
         };
         writer.run_call(save).await.expect("no server fails");
-        // It ends the `Range` leases.
-        appender.check_no_zeros().await;
+        end_buffering(&writer, &appender).await;
 
         let map = cluster.fetch_map().await;
         let group = &map.groups[writer.file.get_layout().get_group(0, cluster.settings.group_count).to_usize()];

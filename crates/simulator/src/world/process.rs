@@ -218,6 +218,10 @@ impl Host for Process {
         self.machine.world.disabled_safeguard != Some(safeguard)
     }
 
+    fn is_upgrade_simulated(&self) -> bool {
+        self.machine.world.is_upgrade_simulated.get() == Some(&true)
+    }
+
     fn record_coverage(&self, name: &'static str) {
         if self.check_running().is_ok() {
             tracing::debug!("reached {name}");

@@ -93,6 +93,21 @@ fn demand_waits_for_the_trim_after_an_eviction() {
 }
 
 #[test]
+fn sessions_that_all_shrink_a_file_need_one_exclusive_lease() {
+    let mut fixture = create_fixture();
+    let [first, queued, late] = open_suspended(&mut fixture, Access::Write);
+    let (inode_id, commit) = (first.inode_id, fixture.build_commit(first, 500));
+    let shrink = LeaseDemand::Shrink(commit.contents);
+    let [first_demand, queued_demand] = [first, queued].map(|handle| demand_lease(&mut fixture, handle, shrink));
+    assert_eq!(find_lease(&fixture, first_demand), Some(Lease::Exclusive));
+    let operation = Operation::Resize { inode_id, size: 0, is_grow_only: false, commit: Some(commit) };
+    fixture.mutate(first.session_id, operation).unwrap();
+    let late_demand = demand_lease(&mut fixture, late, shrink);
+    release_lease(&mut fixture, first);
+    assert_eq!([queued_demand, late_demand].map(|demand| find_lease(&fixture, demand)), [Some(Lease::Range); 2]);
+}
+
+#[test]
 fn eviction_of_a_suspended_writer_changes_nothing() {
     let mut fixture = create_fixture();
     let [writer, idle_writer] = open_suspended(&mut fixture, Access::Write);
@@ -182,7 +197,7 @@ proptest! {
     #[test]
     fn leases_never_conflict_and_each_wait_has_a_recall(steps in prop::collection::vec((0..12usize, any::<Index>()), 0..80)) {
         let mut fixture = create_fixture();
-        // It keeps the file open.
+        // It stays open, so that the file's state is kept.
         let [handle] = open_suspended(&mut fixture, Access::Write);
         let mut clients = vec![ModelClient { handle, demand: None, lease: Lease::Suspended, is_recalled: false }];
         for (kind, index) in steps {
