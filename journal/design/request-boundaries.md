@@ -38,8 +38,10 @@ A request writes the rest of the protected block, releases it, writes its whole 
 holder therefore never waits for another mount. A call barrier ends the protection of a call that has no further request. It
 runs only if a read or a recall waits, or at once for a lock on the servers, whose waiters are invisible.
 
-If a server's lock ends early, at a change of its group, the next request is refused and the call gets a short count. Writing
-the block again would give the full count, but a reader may have seen its first part.
+A server's lock ends early at a change of its group. The first version then refused the next request, because a reader may have
+seen the block's first part. That gave 1 short count in 608 calls of 5 MB while servers were added, and the program's write
+of the rest mixed the block anyway. A request that is known to continue its call now writes the whole block again. Others are
+still refused, because a wrong guess would restore old data.
 
 Two behaviours are weaker than with the copy. A killed call of several requests at an unaligned offset can end inside a block.
 An error of a later request gives a short count, and only the next write returns it.

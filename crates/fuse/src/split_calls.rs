@@ -4,7 +4,8 @@
 //! inode has at most one unfinished call, and any other request under that lock proves that it has ended.
 //!
 //! Invariant: no read or write call on any mount takes effect between two parts that one call writes to a block, or
-//! between two parts of an append. If the protection has to end first, the call ends there with a short count.
+//! between two parts of an append. If the protection has to end first, the next request writes the whole block again.
+//! Unless it is known to belong to the same call, it is refused instead, which gives a short count.
 
 mod block_locks;
 
@@ -12,6 +13,7 @@ use std::ops::Range;
 use std::sync::{Arc, Once};
 use std::time::Duration;
 
+use bytes::Bytes;
 use epochfs_client::LeaseGuard;
 use epochfs_client::metadata::Lease;
 use epochfs_runtime::{Task, spawn_owned};
@@ -122,6 +124,8 @@ pub struct UnfinishedCall {
     /// The number of the thread's earlier write calls, if this one releases the inode lock between fillings of a pipe.
     pub call_index: Option<u64>,
     pub block: BlockState,
+    /// The bytes that the last request has written to that block, if it has started the block.
+    pub block_prefix: Option<Bytes>,
 }
 
 /// The state of the block in which a call's last request has ended.

@@ -5,17 +5,18 @@ With CONTROL=1 each call is one request.
 
 import ctypes
 import errno
+import mmap
 import os
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from harness.cluster import start_cluster
+from harness.cluster import spawned_processes, start_cluster
 from harness.environment import IS_CONTROL, KIB
 from harness.files import read_file, write_file
 from harness.operations import mount_with_options
-from harness.processes import start_process
+from harness.processes import start_forked_call, start_process, wait_for_forked_call, wait_until
 
 BLOCK_BYTES, CALL_COUNT = 64 * KIB, 40
 
@@ -148,3 +149,29 @@ def test_unaligned_records_of_two_writers_keep_their_bytes(page_count, is_inspec
     with ThreadPoolExecutor() as executor:
         list(executor.map(write_records, range(2)))
     assert read_file(f"{mount_points[0]}/file") == b"".join(bytes([index]) * length for index in range(record_count))
+
+
+@with_each_limit
+def test_stalled_call_writes_its_split_block_again(page_count):
+    """The buffer of the second request is a mapping of a stopped mount, so the protection of the block expires."""
+    mount_points, request_bytes = start_mounts(page_count, True)
+    length, source_mount_point = 3 * request_bytes + 1000, mount_with_options("source-mount")
+    write_file(f"{mount_points[0]}/source", b"s" * length)
+    write_file(f"{mount_points[0]}/file", bytes(2 * length))
+    writer, other = (os.open(f"{mount_point}/file", os.O_RDWR) for mount_point in mount_points)
+    buffer = mmap.mmap(os.open(f"{source_mount_point}/source", os.O_RDONLY), length, prot=mmap.PROT_READ)
+    buffer.madvise(mmap.MADV_RANDOM)
+    assert buffer[:request_bytes].count(b"s") == request_bytes
+    source_pid = spawned_processes["source-mount"].pid
+    os.kill(source_pid, signal.SIGCONT if IS_CONTROL else signal.SIGSTOP)
+
+    def write_buffer():
+        assert os.pwrite(writer, buffer, 30_000) == length
+
+    # The stalled page fault holds its process's address space lock.
+    call = start_forked_call(write_buffer)
+    wait_until(lambda: os.pread(other, 1, request_bytes) == b"s", 60, "the first request")
+    os.pwrite(other, b"o" * BLOCK_BYTES, request_bytes)
+    os.kill(source_pid, signal.SIGCONT)
+    assert wait_for_forked_call(call, 60) == "ok"
+    assert not list_mixed_blocks(os.pread(other, BLOCK_BYTES, request_bytes))

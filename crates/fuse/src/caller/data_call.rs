@@ -159,6 +159,13 @@ impl DataCall {
             && limit.may_split(length, self.segments.len() as u64)
     }
 
+    /// Returns whether a request at `offset` belongs to the same call as an adjacent, full one with these arguments.
+    pub fn follows_own_request(&self, offset: u64, limit: RequestLimit) -> bool {
+        // Without an offset, an equal call can follow one whose last request was full.
+        let has_short_end = self.segments.len() == 1 && !self.get_byte_count().is_multiple_of(limit.max_bytes);
+        self.start_offset.map_or(has_short_end, |start_offset| start_offset < offset)
+    }
+
     pub fn get_first_request_length(&self, limit: RequestLimit) -> u64 {
         limit.get_first_request_length(self.segments.iter().map(|segment| (segment.address, segment.length)))
     }

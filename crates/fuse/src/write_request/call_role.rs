@@ -20,6 +20,8 @@ pub(super) struct CallRole {
     pub is_append: bool,
     /// Whether the call can have another request that concerns the same block or append, or whose error is dropped.
     pub may_continue: bool,
+    /// Whether a preceding request with the same `system_call` is known to belong to this call.
+    pub follows_own_request: bool,
     /// The number of the thread's earlier write calls, if this one releases the inode lock between fillings of a pipe.
     pub call_index: Option<u64>,
     /// Keeps the end of the file at the request's offset, where an append and a plain write are the same.
@@ -46,6 +48,7 @@ impl CallRequest {
             is_known: true,
             is_append: has_append_flag,
             may_continue: self.limit.may_continue(length),
+            follows_own_request: false,
             call_index: None,
             _size_guard: None,
         };
@@ -77,6 +80,7 @@ impl CallRequest {
         match call {
             Some(call) => CallRole {
                 is_append: call.is_append(has_append_flag),
+                follows_own_request: call.follows_own_request(offset, self.limit),
                 may_continue: call.may_continue(offset..self.end_offset, self.limit),
                 ..role
             },
