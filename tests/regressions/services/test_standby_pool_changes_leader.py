@@ -16,7 +16,7 @@ from harness.cluster import (
     start_cluster,
     stop_nodes,
 )
-from harness.environment import IS_CONTROL, log_message
+from harness.environment import CLUSTER_DIRECTORY, IS_CONTROL, log_message
 from harness.machines import list_standby_servers
 from harness.processes import wait_until
 
@@ -30,6 +30,7 @@ def test_standby_pool_changes_leader():
     empty_directories(names)
     for name in names:
         serve_node(name.split("-")[0], name)
+    run_epochfs("cluster", "create", CLUSTER_DIRECTORY)
     leaders = [find_leader_of_complete_service("metadata")]
     wait_until(lambda: len(list_standby_servers()) == 3, 60, "three standby servers")
     if IS_CONTROL:
