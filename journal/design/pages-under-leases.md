@@ -92,3 +92,10 @@ They have not run on Linux 6.12, which needs the null read: the emulated machine
 FUSE passes `RWF_APPEND` on as a plain write at the kernel's size. If the mount cannot inspect the caller, and the file has grown elsewhere, it cannot tell that
 append from an overwrite at the same offset. A lease does not help, because the kernel has chosen the offset before the request. Without the watch, each such append after
 another mount's unsaved write would fail with `EINTR` or fill a hole, where it now succeeds at the end of the file.
+
+## A growing `fallocate` also clears pages
+
+The design assumed that only a hole punch touches pages after its reply. A recorded load hung within seconds on Linux 7.3: a
+growing `fallocate` waited for the page at the kernel's former size. That page's read was held for a lower size, which the kernel
+ignores until the `fallocate` has ended. The model kernel lacks this behaviour, so no seed found it. A growth now counts as a
+punch from the former size on.

@@ -92,9 +92,14 @@ impl InodeCache {
 
     pub(super) fn finish_change(&mut self, id: RequestId, end_offset: u64, is_delivered: bool) {
         let Some(change) = self.changes.extract_if(.., |change| change.id == id).next() else { return };
+        // After a growing `fallocate`, some kernels also clear the pages from their former size on.
+        let former_size = self.kernel_size.get_min_size();
+        let is_growth = change.locks_size() && end_offset > former_size;
         self.kernel_size.record_write(change.caller, end_offset, is_delivered);
-        if change.kind == Some(ChangeKind::HolePunch) {
-            self.kernel_size.record_punch(change.caller, self.align_range(change.range), change.is_leased);
+        if is_growth || change.kind == Some(ChangeKind::HolePunch) {
+            let start_offset = if is_growth { change.range.start.min(former_size) } else { change.range.start };
+            let range = self.align_range(start_offset..change.range.end);
+            self.kernel_size.record_punch(change.caller, range, change.is_leased);
         }
     }
 
