@@ -52,7 +52,7 @@ def test_write_into_a_later_stripe_of_the_record(reads_hole):
     assert head in [None, data[:50]]
 
 
-@pytest.mark.xfail(reason="known issue")
+@pytest.mark.xfail(reason="known issue; the case can miss its race", strict=False)
 @pytest.mark.parametrize("uninspected_call", ["append", "ftruncate"])
 def test_uninspected_call_in_a_race_with_a_growth(uninspected_call):
     start_cluster("--servers", 3, "--mounts", 1, "--groups", 8)

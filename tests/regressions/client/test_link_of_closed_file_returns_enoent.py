@@ -37,7 +37,7 @@ def test_link_of_closed_file_returns_enoent():
     check_links(get_mount_point(0))
 
 
-@pytest.mark.xfail(reason="known issue")
+@pytest.mark.xfail(reason="known issue; the case can miss its race", strict=False)
 def test_uninspected_link_of_closed_file_returns_enoent():
     start_cluster("--servers", 3, "--mounts", 0, "--groups", 16)
     root = mount_outside_pid_namespace()

@@ -31,7 +31,7 @@ def test_mtime_stays_at_earlier_write():
     check_modification_times()
 
 
-@pytest.mark.xfail(reason="known issue")
+@pytest.mark.xfail(reason="known issue; the case can miss its race", strict=False)
 def test_mtime_with_unsynchronized_clocks():
     (source := STATE_DIRECTORY / "slow_clock.c").write_text(SLOW_CLOCK_SOURCE)
     run_program("gcc", "-shared", "-fPIC", "-o", source.with_suffix(".so"), source)

@@ -22,7 +22,7 @@ while os.lseek(descriptor, 0, os.SEEK_CUR) < 200 << 20:
 """
 
 
-@pytest.mark.xfail(reason="known issue")
+@pytest.mark.xfail(reason="known issue; the case can miss its race", strict=False)
 def test_paused_large_append_blocks_appends():
     start_cluster("--servers", 3, "--mounts", 2, "--groups", 16, "--capacity", "1GiB")
     descriptor = os.open(get_mount_path(1, "log"), os.O_RDWR | os.O_CREAT | os.O_APPEND)

@@ -66,7 +66,7 @@ def test_read_during_synchronous_sendfile():
     assert mixed_count == 0, f"{mixed_count} reads have returned a mixed block"
 
 
-@pytest.mark.xfail(reason="known issue")
+@pytest.mark.xfail(reason="known issue; the case can miss its race", strict=False)
 def test_read_during_uninspected_sendfile():
     start_cluster("--servers", 3, "--mounts", 1, "--groups", 16)
     mixed_count = count_mixed_blocks("file", 0, send_bytes, target_directory=mount_outside_pid_namespace())

@@ -59,7 +59,7 @@ def test_repair_stops_in_nearly_full_pool():
     run_epochfs("verify")
 
 
-@pytest.mark.xfail(reason="known issue")
+@pytest.mark.xfail(reason="known issue; the case can miss its race", strict=False)
 def test_write_waits_in_nearly_full_pool():
     names = start_four_small_servers()
     run_epochfs("server", "drain", "--wait", names[0])

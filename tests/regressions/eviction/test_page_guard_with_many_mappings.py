@@ -28,7 +28,7 @@ def run_reader(connection):
     connection.send(mappings[0][-1:])
 
 
-@pytest.mark.xfail(reason="known issue")
+@pytest.mark.xfail(reason="known issue; the case can miss its race", strict=False)
 def test_stopped_mount_drops_pages_with_many_mappings():
     start_cluster("--servers", 3, "--mounts", 2, "--groups", 4, "--session-timeout", "20s")
     write_file(get_mount_path(0, "file"), b"a", FILE_BYTES - 1)

@@ -100,7 +100,7 @@ def test_io_uring_read_into_mapping_is_lost():
     check_reads_beside_saves(get_mount_path(0, "source"), read_record=read_with_ring)
 
 
-@pytest.mark.xfail(reason="known issue")
+@pytest.mark.xfail(reason="known issue; the case can miss its race", strict=False)
 def test_direct_read_of_other_file_system_into_mapping_is_lost():
     start_cluster("--servers", 3, "--mounts", 2, "--groups", 16)
     # The source must be on a disk, because a tmpfs does not pin the buffer's pages.
