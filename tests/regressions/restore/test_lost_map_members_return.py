@@ -57,7 +57,13 @@ def replace_map_service(disable_nodes):
     write_admin_config(CLUSTER_DIRECTORY / "admin.toml", list(addresses.values()))
     for name in addresses:
         serve_node("map", name)
-    show_epochfs("restore", "map").check_returncode()
+
+    def restore_map():
+        # The command waits 4 s for the servers, which first time out on the paused members. It then asks for a retry.
+        result = show_epochfs("restore", "map")
+        return None if "no storage server has returned a group table" in result.stderr else result
+
+    wait_until(restore_map, 60, "a storage server's map").check_returncode()
     wait_for_health()
     return lost_names, old_config
 
