@@ -160,9 +160,10 @@ async fn check_sequel(sequel: Sequel, writer: ClientFile, observer: ClientFile) 
 /// Closes `other_file`, and checks `file` once it has a lease.
 async fn check_upgrade(file: ClientFile, other_file: ClientFile) {
     drop(other_file);
-    while !file.run_call(|file| async move { file.is_cacheable() }).await {
-        sleep(UPGRADE_TIME).await;
-    }
+    sleep(UPGRADE_TIME).await;
+    // After a file's first demand, an idle client gets no lease without a demand of its own.
+    let demand = |file: Arc<File>| async move { file.demand_lease(Lease::Read).await.map(drop) };
+    file.run_call(demand).await.expect("no server fails");
     file.check_contents("").await;
 }
 
