@@ -13,7 +13,7 @@ identified the block by its position, so the check of one call ended the wait of
 
 Shared files and synchronous descriptors now have the same wait, through a range lock that is released before the next is taken.
 
-**Still open.** The wait ends after 2 s, and at another write or `fsync` on the same mount, which may hold the inode lock that the
+**Still open.** The wait ends after 2 s, [which ends the call](design/partial-blocks.md), and at another write or `fsync` on the same mount, which may hold the inode lock that the
 next filling needs. Two cases have no fix, because their requests equal those of ordinary calls:
 
 - An uninspected `sendfile` looks like consecutive writes, also in its use of the inode lock. Only a timer could end its block, and

@@ -26,6 +26,7 @@ use tokio::sync::Semaphore;
 use self::data_call::{DataCall, Direction};
 pub use self::thread_paths::get_procfs_thread_id;
 use self::thread_paths::{find_task_path, find_thread_path};
+use crate::fatal_signal::shows_pending_kill;
 use crate::kernel_permissions::CheckedPermissions;
 
 /// Upper limit of the descriptors of one kind of `/proc/TID` file that stay open.
@@ -168,6 +169,8 @@ pub struct CallInspector {
     memory_read_permits: Semaphore,
     /// Opening a file costs several times as much as reading it.
     files_by_thread_id: Mutex<FxHashMap<u32, Arc<ThreadFiles>>>,
+    /// `/proc/TID/stat`, which needs no permission to trace the thread.
+    stat_files_by_thread_id: Mutex<FxHashMap<u32, Arc<File>>>,
     has_foreign_callers: AtomicBool,
 }
 
@@ -176,6 +179,7 @@ impl CallInspector {
         Self {
             memory_read_permits: Semaphore::new(fuse_thread_count - 1),
             files_by_thread_id: Mutex::default(),
+            stat_files_by_thread_id: Mutex::default(),
             has_foreign_callers: AtomicBool::new(false),
         }
     }
@@ -235,6 +239,21 @@ impl CallInspector {
         None
     }
 
+    /// Returns whether `thread_id`, which is in a system call, has received a fatal signal.
+    pub fn has_pending_kill(&self, thread_id: u32) -> bool {
+        let read_signals = |file: Arc<File>| {
+            let mut buffer = [0; 1024];
+            let length = file.read_at(&mut buffer, 0).ok()?;
+            Some(shows_pending_kill(&buffer[..length]))
+        };
+        let open_file = || {
+            let file = File::open(find_task_path(thread_id, "stat")?).ok()?;
+            Some(cache_files(&self.stat_files_by_thread_id, thread_id, file))
+        };
+        let cached_file = self.stat_files_by_thread_id.lock().get(&thread_id).cloned();
+        thread_id != 0 && cached_file.and_then(read_signals).or_else(|| read_signals(open_file()?)) == Some(true)
+    }
+
     pub fn can_inspect(&self, thread_id: u32) -> bool {
         self.read_state(thread_id) != ThreadState::Unknown
     }
@@ -260,14 +279,17 @@ impl CallInspector {
 
     fn open_syscall_file(&self, thread_id: u32) -> Option<Arc<ThreadFiles>> {
         let syscall = File::open(find_thread_path(thread_id, "syscall")?).ok()?;
-        let file = Arc::new(ThreadFiles { syscall, pagemap: OnceLock::new() });
-        let mut files = self.files_by_thread_id.lock();
-        if files.len() >= MAX_CACHED_FILE_COUNT {
-            files.clear();
-        }
-        files.insert(thread_id, file.clone());
-        Some(file)
+        Some(cache_files(&self.files_by_thread_id, thread_id, ThreadFiles { syscall, pagemap: OnceLock::new() }))
     }
+}
+
+fn cache_files<T>(cache: &Mutex<FxHashMap<u32, Arc<T>>>, thread_id: u32, files: T) -> Arc<T> {
+    let (mut cache, files) = (cache.lock(), Arc::new(files));
+    if cache.len() >= MAX_CACHED_FILE_COUNT {
+        cache.clear();
+    }
+    cache.insert(thread_id, files.clone());
+    files
 }
 
 pub fn is_thread_alive(thread_id: u32) -> bool {

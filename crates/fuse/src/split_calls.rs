@@ -10,6 +10,7 @@
 mod block_locks;
 
 use std::ops::Range;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Once};
 use std::time::Duration;
 
@@ -29,7 +30,7 @@ use crate::open_file::OpenFile;
 
 /// How long others wait for a call's next request. That can wait for them, if its buffer is a mapping.
 const CONTINUATION_TIMEOUT: Duration = Duration::from_secs(10);
-/// The same for the next filling of a pipe, which then writes the whole block.
+/// The same for the next filling of a pipe, whose source can wait for them. That filling is then refused.
 const FILLING_TIMEOUT: Duration = Duration::from_secs(2);
 /// The timeouts are counted in these steps, so that a pause of the mount does not end them.
 const TIMEOUT_STEP: Duration = Duration::from_millis(1);
@@ -137,6 +138,8 @@ pub enum BlockState {
 }
 
 struct Entry {
+    /// An aborted watcher runs until its next `await`. By then, a later call can be at the same position.
+    id: u64,
     call: UnfinishedCall,
     /// It ends the protection if another call waits for it.
     _watcher: Option<Task>,
@@ -146,6 +149,7 @@ struct Entry {
 #[derive(Default)]
 pub struct SplitCalls {
     entry: Mutex<Option<Entry>>,
+    next_entry_id: AtomicU64,
     locks: Arc<BlockLocks>,
 }
 
@@ -189,8 +193,8 @@ impl SplitCalls {
         drop(entry);
     }
 
-    fn expose_block(&self, next_position: WritePosition) {
-        if let Some(entry) = self.entry.lock().as_mut().filter(|entry| entry.call.next_position == next_position) {
+    fn expose_block(&self, entry_id: u64) {
+        if let Some(entry) = self.entry.lock().as_mut().filter(|entry| entry.id == entry_id) {
             entry.call.block = BlockState::Exposed;
         }
     }
@@ -201,8 +205,9 @@ impl MountState {
     pub fn suspend_call(self: &Arc<Self>, file: &OpenFile, call: UnfinishedCall) {
         let (inode_id, inode) = (file.get_file().get_inode(), file.get_inode());
         let mut entry = inode.split_calls.entry.lock();
+        let id = inode.split_calls.next_entry_id.fetch_add(1, Ordering::Relaxed);
         let BlockState::Protected(protection) = &call.block else {
-            *entry = Some(Entry { call, _watcher: None });
+            *entry = Some(Entry { id, call, _watcher: None });
             return;
         };
         let (state, weak_inode, conflict) = (self.clone(), Arc::downgrade(inode), protection.wait_for_conflict());
@@ -224,9 +229,9 @@ impl MountState {
                 }
                 wait_in_steps(CONTINUATION_TIMEOUT, || false).await;
             }
-            inode.split_calls.expose_block(next_position);
+            inode.split_calls.expose_block(id);
         });
-        *entry = Some(Entry { call, _watcher: Some(watcher) });
+        *entry = Some(Entry { id, call, _watcher: Some(watcher) });
     }
 }
 

@@ -94,7 +94,6 @@ def pwrite_once(descriptor, data, offset):
     return count if count >= 0 else errno.errorcode[ctypes.get_errno()]
 
 
-@pytest.mark.xfail(reason="known issue; the case rarely meets its race", strict=False)
 @with_each_limit
 def test_killed_block_aligned_write_leaves_whole_blocks(page_count):
     mount_points, request_bytes = start_mounts(page_count, True)
