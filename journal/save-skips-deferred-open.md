@@ -20,4 +20,15 @@ A new leader reads up to 262,144 entries before it serves requests. Not measured
 the pause. It now also checks the directories that retain the file, and a new leader recalls the holders at once. Making the move wait would be simpler, but
 a paused reader would then block renames beyond 0.5 s.
 
-**What remains.** A new leader misses a file that lies beyond that number of entries, if it is opened by its inode or another name.
+**Beyond that number.** A new leader used to ignore a directory that it did not read. It now takes every small file for an entry of it, until its holders
+have confirmed. Reading no directory at all would be simpler, but one dead mount would then block all writers of small files for 60 s after
+an election. A parent ID in each inode would be exact only for new files with one link.
+
+**Four further gaps,** found by reading the code. `saves_beside_a_paused_deferred_open` covers the first two, and a test of the state the third.
+
+| Gap | Fix |
+|---|---|
+| A new leader kept one directory for each file, so a hard link in a second retained directory hid the first | Each inherited directory has its own set of files |
+| A reader's own rename recalled none of its leases, so it had no unconfirmed recall to wait for | The open recalls the directories that retain its file |
+| A rename could commit between the leader's check of an open by name and that open | The state refuses such an open, and the client opens by ID |
+| A retention lease from a new leader could be used with the old leader's read lease | It waits for the new leader's first 0.5 s |

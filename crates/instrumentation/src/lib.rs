@@ -193,6 +193,8 @@ pub enum Safeguard {
     FileRetention,
     /// A client gets the handles of its open files before it confirms the recall of a directory.
     DeferredOpenRecall,
+    /// A new metadata leader takes every file for an entry of a retained directory that it has not read.
+    UnreadDirectoryWait,
 }
 
 /// The simulation's implementations of this crate's functions.

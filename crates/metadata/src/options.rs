@@ -23,6 +23,9 @@ pub struct Options {
     pub max_inode_count: u64,
     /// Entries that the deletion log retains. A storage server that is further behind checks all of its data instead.
     pub max_deletion_count: u64,
+    /// Entries of directories with retention leases that a new leader reads before it serves requests. Beyond them, each
+    /// open of a small file for writing waits until the holders of the remaining directories have answered.
+    pub max_inherited_entry_count: u64,
 }
 
 impl Default for Options {
@@ -34,6 +37,7 @@ impl Default for Options {
             session_timeout: Duration::from_secs(60),
             max_inode_count: 1_000_000_000,
             max_deletion_count: 4 << 20,
+            max_inherited_entry_count: 1 << 18,
         }
     }
 }

@@ -59,6 +59,7 @@ pub const SAFEGUARDS: &[Safeguard] = &[
     Safeguard::OutdatedGrantCheck,
     Safeguard::FileRetention,
     Safeguard::DeferredOpenRecall,
+    Safeguard::UnreadDirectoryWait,
     Safeguard::PredecessorCheck,
     Safeguard::StripeEndSave,
     Safeguard::AppendToken,

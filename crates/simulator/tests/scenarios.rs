@@ -140,4 +140,5 @@ fn missing_rules_of_read_leases_on_directories_are_detected() {
 fn missing_rules_of_deferred_opens_are_detected() {
     require_detection(Safeguard::FileRetention, "changes_of_a_file_without_a_handle");
     require_detection(Safeguard::DeferredOpenRecall, "changes_of_a_file_without_a_handle");
+    require_detection(Safeguard::UnreadDirectoryWait, "saves_beside_a_paused_deferred_open");
 }

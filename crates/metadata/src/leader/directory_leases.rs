@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use epochfs_protocol::metadata::{
-    Access, Attributes, ConfirmRecalls, EntryName, FileType, InodeId, LeaseGrant, LeasedDirectory, LeasedEntry,
-    MetadataError, Mutate, Name, Operation, ReadDirectory, RecallCursor,
+    Attributes, ConfirmRecalls, EntryName, FileType, InodeId, LeaseGrant, LeasedDirectory, LeasedEntry, MetadataError,
+    Mutate, Name, Operation, ReadDirectory, RecallCursor,
 };
-use epochfs_types::{BLOCK_SIZE_BYTES, SessionId};
+use epochfs_types::SessionId;
 use tokio::time::{timeout, timeout_at};
 
 use super::lease_table::{Conflict, Ticket};
@@ -17,8 +17,6 @@ use crate::state::{State, StateResult, Topic, split_failure};
 const INITIAL_ENTRY_COUNT: u32 = 16;
 /// Interval at which a waiting open checks whether a retention lease has ended.
 const RETENTION_CHECK_INTERVAL: Duration = Duration::from_millis(50);
-/// Upper limit of the entries that a new leader reads for the retention leases, before it serves requests.
-const MAX_RESTORED_ENTRY_COUNT: u64 = 1 << 18;
 
 /// What a query has read.
 pub enum LeaseScope {
@@ -79,43 +77,8 @@ impl Leader {
 
     /// Returns what keeps `request` from being proposed.
     pub(super) fn find_conflict(&self, request: &Mutate, guard: &TicketGuard) -> Option<Conflict> {
-        let ticket = guard.1.as_ref()?;
-        let conflict = self.notifier.update_leases(|table, now| table.find_conflict(ticket, now));
-        conflict.or_else(|| self.find_deferred_opens(request))
-    }
-
-    /// Returns a conflict if `request` opens a file for writing that another session can have open without a handle.
-    ///
-    /// No save would wait for that session, whose kernel keeps the file's size and pages beyond the read lease.
-    fn find_deferred_opens(&self, request: &Mutate) -> Option<Conflict> {
-        let (inode_id, name) = match &request.operation {
-            Operation::Open { inode_id, access } if *access != Access::Read => (*inode_id, None),
-            Operation::OpenEntry { entry, access, .. } if *access != Access::Read => {
-                (entry.parent_id, Some(&entry.name))
-            }
-            _ => return None,
-        };
-        if !self.notifier.update_leases(|table, _| table.has_unconfirmed_recalls()) {
-            return None;
-        }
-        let find_directory = |state: &State| {
-            let file =
-                name.map_or_else(|| state.get_committed_attributes(inode_id), |name| state.lookup(inode_id, name));
-            // The first writer has already waited, and the repetition of its request must return its lease.
-            let file = split_failure(file)?.ok().filter(|file| file.size <= BLOCK_SIZE_BYTES && !file.has_writers);
-            let Some(Attributes { inode_id: file_id, .. }) = file else { return Ok(None) };
-            Ok(self.notifier.update_leases(|table, _| {
-                let has_reader = |directory_id: &InodeId| {
-                    (table.list_unconfirmed_readers(*directory_id).into_iter())
-                        .any(|id| id != request.session_id && state.holds_retention_lease(*directory_id, id))
-                };
-                // The file can have been opened through a name that it has lost since.
-                let former_ids = state.iter_retaining_directories(file_id);
-                [inode_id, table.get_covering_id(file_id)].into_iter().chain(former_ids).find(has_reader)
-            }))
-        };
-        // After an error, the proposal fails too.
-        self.read_state(find_directory).ok()?.map(Conflict::DeferredOpens)
+        let find_readers = |ticket| self.notifier.update_leases(|table, now| table.find_conflict(ticket, now));
+        guard.1.as_ref().and_then(find_readers).or_else(|| self.find_deferred_opens(request))
     }
 
     /// Repeats `attempt` whenever its conflict may have ended, until it has none.
@@ -227,32 +190,6 @@ impl Leader {
             candidates.push((state.get_parent_and_name(inode_id)?.0, directory));
         }
         Ok(candidates)
-    }
-
-    /// Records the files whose open the holders of an earlier leader's leases may have deferred.
-    pub(super) fn load_retained_files(&self) -> RequestResult<()> {
-        self.read_state(|state| {
-            let (mut last_directory_id, mut remaining_count) = (None, MAX_RESTORED_ENTRY_COUNT);
-            for (directory_id, holder_id) in
-                state.iter_retention_leases().filter(|(_, id)| state.check_session(*id).is_ok())
-            {
-                let mut inode_ids = Vec::new();
-                if last_directory_id.replace(directory_id) != Some(directory_id)
-                    && split_failure(state.get_committed_attributes(directory_id))?
-                        .is_ok_and(|directory| directory.size <= remaining_count)
-                {
-                    inode_ids = state.list_entry_inodes(directory_id)?;
-                    remaining_count = remaining_count.saturating_sub(inode_ids.len() as u64);
-                }
-                self.notifier.update_leases(|table, now| {
-                    table.restore_reader(holder_id, directory_id, now);
-                    inode_ids.into_iter().for_each(|inode_id| _ = table.cover_file(directory_id, inode_id));
-                    // An open by a name in another directory recalls no lease on this one.
-                    table.recall_readers(directory_id, None, now);
-                });
-            }
-            Ok(())
-        })
     }
 }
 

@@ -14,6 +14,7 @@ use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use tokio::time::Instant;
 
+use super::inherited_leases::InheritedLeases;
 use crate::state::{Event, Topic};
 
 /// A directory is not leased for this long after another session's change, so concurrent creates need no recalls.
@@ -94,8 +95,7 @@ pub struct LeaseTable {
     /// The read leases of earlier leaders have expired at this time.
     grace_deadline: Instant,
     sessions: FxHashMap<SessionId, SessionLeases>,
-    /// The total length of their `unconfirmed_ids`.
-    unconfirmed_count: usize,
+    pub inherited: InheritedLeases,
     directories: BTreeMap<InodeId, DirectoryLeases>,
     /// The directory through which each file was last leased.
     parent_ids: FxHashMap<InodeId, InodeId>,
@@ -111,7 +111,7 @@ impl LeaseTable {
             leader_id,
             grace_deadline,
             sessions,
-            unconfirmed_count: 0,
+            inherited: InheritedLeases::default(),
             directories,
             parent_ids,
             pin_counts,
@@ -254,7 +254,6 @@ impl LeaseTable {
             let Some(session) = self.sessions.get_mut(&session_id) else { continue };
             session.recall_count += 1;
             session.unconfirmed_ids.push_back(inode_id);
-            self.unconfirmed_count += 1;
             directory.unconfirmed_readers.insert(session_id, session.recall_count);
             if now < session.expiry_time {
                 directory.recalls.insert(session_id, (session.recall_count, session.expiry_time));
@@ -271,7 +270,7 @@ impl LeaseTable {
         };
         let remaining_count = session.recall_count.saturating_sub(cursor.sequence) as usize;
         for inode_id in session.unconfirmed_ids.drain(..session.unconfirmed_ids.len().saturating_sub(remaining_count)) {
-            self.unconfirmed_count -= 1;
+            self.inherited.remove_holder(inode_id, session_id);
             let Some(DirectoryLeases { recalls, unconfirmed_readers, .. }) = self.directories.get_mut(&inode_id) else {
                 continue;
             };
@@ -289,32 +288,39 @@ impl LeaseTable {
     pub fn find_conflict(&self, ticket: &Ticket, now: Instant) -> Option<Conflict> {
         let mut inode_ids =
             ticket.pins.iter().filter_map(|pin| if let Pin::Inode(id) = pin { Some(*id) } else { None });
-        inode_ids.find_map(|inode_id| self.find_reader_conflict(inode_id, now))
+        inode_ids.find_map(|id| self.find_grace_conflict(id, now).or_else(|| self.find_reader_conflict(id, now)))
+    }
+
+    /// Returns a conflict while the read leases of an earlier leader can be in use.
+    pub fn find_grace_conflict(&self, inode_id: InodeId, now: Instant) -> Option<Conflict> {
+        let is_waiting = now < self.grace_deadline && is_safeguard_enabled(Safeguard::LeaderGracePeriod);
+        is_waiting.then_some(Conflict::Readers(inode_id, self.grace_deadline))
     }
 
     fn find_reader_conflict(&self, inode_id: InodeId, now: Instant) -> Option<Conflict> {
-        if now < self.grace_deadline && is_safeguard_enabled(Safeguard::LeaderGracePeriod) {
-            return Some(Conflict::Readers(inode_id, self.grace_deadline));
-        }
         let directory = self.directories.get(&inode_id).filter(|directory| !directory.recalls.is_empty())?;
         let deadline = directory.recall_deadline.filter(|deadline| now < *deadline)?;
         is_safeguard_enabled(Safeguard::DirectoryRecall).then_some(Conflict::Readers(inode_id, deadline))
     }
 
-    pub fn has_unconfirmed_recalls(&self) -> bool {
-        self.unconfirmed_count > 0
+    /// Returns `directory_id` with each session that has not confirmed its recall.
+    pub fn iter_unconfirmed_readers(&self, directory_id: InodeId) -> impl Iterator<Item = (InodeId, SessionId)> {
+        let directory = self.directories.get(&directory_id).into_iter();
+        directory.flat_map(move |directory| directory.unconfirmed_readers.keys().map(move |id| (directory_id, *id)))
     }
 
-    /// Returns the sessions that have not confirmed the recall of `directory_id`.
-    pub fn list_unconfirmed_readers(&self, directory_id: InodeId) -> Vec<SessionId> {
-        let directory = self.directories.get(&directory_id);
-        directory.iter().flat_map(|directory| directory.unconfirmed_readers.keys().copied()).collect()
-    }
-
-    /// Records that a session can have files of `directory_id` open under an earlier leader's read lease.
-    pub fn restore_reader(&mut self, session_id: SessionId, directory_id: InodeId, now: Instant) {
+    /// Recalls the read lease that an earlier leader can have granted. See [`InheritedLeases::insert_holder`].
+    pub fn recall_inherited_lease(
+        &mut self,
+        session_id: SessionId,
+        directory_id: InodeId,
+        file_ids: Option<Vec<InodeId>>,
+        now: Instant,
+    ) {
         self.sessions.entry(session_id).or_insert_with(|| SessionLeases::new(now));
         self.directories.entry(directory_id).or_default().reader_ids.insert(session_id);
+        self.inherited.insert_holder(directory_id, session_id, file_ids);
+        self.recall_readers(directory_id, None, now);
     }
 
     /// Call it when a session has ended. Its client uses no lease any more.

@@ -168,7 +168,12 @@ impl State {
         let (parent, bucket) = self.locate_entry(entry)?;
         match (bucket.get_target(), create) {
             (Some(_), Some(_)) if is_exclusive => Err(MetadataError::AlreadyExists.into()),
-            (Some(inode_id), _) => self.open_inode(caller, inode_id, access),
+            (Some(inode_id), _) => {
+                if access != Access::Read {
+                    self.check_no_other_name_leased(inode_id, caller.session_id)?;
+                }
+                self.open_inode(caller, inode_id, access)
+            }
             (None, None) => Err(MetadataError::NotFound.into()),
             (None, Some(permissions)) => {
                 self.create_and_open(caller, entry, (parent, bucket), None, permissions, access)

@@ -9,7 +9,7 @@ use std::ops::RangeInclusive;
 use epochfs_protocol::metadata::{InodeId, MetadataError};
 use epochfs_raft::StateError;
 use epochfs_runtime::{Safeguard, is_safeguard_enabled, record_coverage};
-use epochfs_types::SessionId;
+use epochfs_types::{FeatureVersion, SessionId};
 
 use super::keys::RowKind;
 use super::{State, StateResult, require};
@@ -57,6 +57,19 @@ impl State {
     /// Returns the directories that `file_id` has left during their present leases.
     pub fn iter_retaining_directories(&self, file_id: InodeId) -> impl Iterator<Item = InodeId> {
         self.retention.files.range(get_pairs(file_id)).map(|&(_, directory_id)| InodeId(directory_id))
+    }
+
+    /// Refuses an open for writing by name if a rename or link can have given that name to a file that another session
+    /// has open without a handle. The leader's check before the proposal can have preceded that change.
+    pub(super) fn check_no_other_name_leased(&self, file_id: InodeId, writer_id: SessionId) -> StateResult<()> {
+        if self.header.feature_version < FeatureVersion::V4
+            || self.iter_retention_leases().all(|(_, id)| id == writer_id)
+        {
+            return Ok(());
+        }
+        let file = self.get_committed_attributes(file_id)?;
+        let has_other_name = file.link_count > 1 || self.is_retained(file_id);
+        require(!(has_other_name && file.contents.is_some() && file.permits_deferred_opens()), MetadataError::LeaseHeld)
     }
 
     fn scan_retained_files(&self, directory_id: InodeId, limit: usize) -> Result<Vec<(Key, ())>, StateError> {

@@ -14,7 +14,7 @@
 
 use std::time::Duration;
 
-use epochfs_types::{Epoch, SessionId};
+use epochfs_types::{BLOCK_SIZE_BYTES, Epoch, SessionId};
 use serde::{Deserialize, Serialize};
 
 use super::{Access, Attributes, EntryName, InodeId, Name, Operation, Timestamp};
@@ -91,6 +91,13 @@ pub struct Removal {
     pub entry: EntryName,
     /// The directory's new modification time and change time.
     pub time: Timestamp,
+}
+
+impl Attributes {
+    /// Returns whether a session can have this file open without a handle, if it has a retention lease.
+    pub fn permits_deferred_opens(&self) -> bool {
+        self.size <= BLOCK_SIZE_BYTES && !self.has_writers
+    }
 }
 
 impl Operation {

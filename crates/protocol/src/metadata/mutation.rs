@@ -62,6 +62,9 @@ pub enum Operation {
         permissions: NewPermissions,
     },
     /// Opens a regular file by name, and creates it if requested. Returns `Opened`.
+    ///
+    /// From feature version 4, an open for writing fails with `LeaseHeld` if another session can have the file open
+    /// without a handle, through another name. The client then sends `Open`.
     OpenEntry {
         /// The entry.
         entry: EntryName,

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use epochfs_client::metadata::InodeId;
+use epochfs_client::metadata::{InodeId, RenameMode};
 use epochfs_client::{Error, ExternalCache, File, OpenOptions};
 use epochfs_runtime::spawn_owned;
 use futures::future::{BoxFuture, join, join3};
@@ -17,6 +17,7 @@ use crate::node::{Node, NodeKind};
 use crate::world::World;
 
 const PATH: &str = "/cached";
+pub(super) const MAX_INHERITED_ENTRY_COUNT: u64 = 4;
 const SAVE_COUNT: u8 = 30;
 const PAUSE_TIME: Duration = Duration::from_secs(25);
 /// It exceeds the leases of a directory.
@@ -157,11 +158,11 @@ pub(super) async fn saves_beside_external_caches(injector: Arc<Injector>) {
     check_caches(&files[1..], &expected).await;
 }
 
-/// Opens `PATH` repeatedly, so that the last open needs no handle.
-async fn open_without_handle(node: &Node) -> File {
+/// Opens the file `name` repeatedly, so that the last open needs no handle.
+async fn open_without_handle(node: &Node, directory_id: InodeId, name: &'static str) -> File {
     sleep(Duration::from_secs(2)).await;
     run_without_error(node, |client| async move {
-        let inode_id = client.lookup(InodeId::ROOT, &PATH.as_bytes()[1..]).await?.inode_id;
+        let inode_id = client.lookup(directory_id, name.as_bytes()).await?.inode_id;
         for _ in 0..5 {
             client.open_inode(inode_id, OpenOptions::READ).await?.close().await?;
         }
@@ -185,14 +186,84 @@ pub(super) async fn changes_of_a_file_without_a_handle(injector: Arc<Injector>) 
     run_without_error(&reader, |client| std::future::ready(client.set_external_cache(cache.clone()))).await;
     append_byte().await;
     for size in 2..=10 {
-        let file = open_without_handle(&reader).await;
+        let file = open_without_handle(&reader, InodeId::ROOT, &PATH[1..]).await;
         append_byte().await;
         assert_eq!(cache.update_file(file.get_inode(), |cached| cached.size), size, "stale size of {PATH}");
     }
 
-    let file = open_without_handle(&reader).await;
+    let file = open_without_handle(&reader, InodeId::ROOT, &PATH[1..]).await;
     let removal = run_without_error(&writer, |client| async move { client.remove_path(PATH).await });
     join(injector.pause_node(&reader, SHORT_PAUSE_TIME), removal).await;
     let data = run_without_error(&reader, |_| async move { file.read(0, 100).await }).await;
     assert_eq!(data.concat(), [0; 10], "an open file has changed after its removal");
+}
+
+/// How the file of [`saves_beside_a_paused_deferred_open`] gets a name in another directory.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum NameChange {
+    None,
+    RenameByWriter,
+    /// It recalls no lease of the reader.
+    RenameByReader,
+    /// The link precedes the pause, and a third client has a retention lease of its directory.
+    LinkByReader,
+}
+
+/// A save waits for a paused client that has just opened the file without a handle. That includes a file that has
+/// moved, and a new leader that does not read the file's directory.
+pub(super) async fn saves_beside_a_paused_deferred_open(injector: Arc<Injector>) {
+    use NameChange::*;
+    let (cluster, world) = (&injector.cluster, &injector.cluster.world);
+    let [reader, writer, other] = world.take_items(cluster.list_nodes(&[NodeKind::Client]));
+    let cache = Arc::new(Cache::default());
+    run_without_error(&reader, |client| std::future::ready(client.set_external_cache(cache.clone()))).await;
+    for (round, change) in [None, RenameByWriter, RenameByReader, LinkByReader].into_iter().enumerate() {
+        let (filler_count, restarts_leader) = (world.draw_option([0, MAX_INHERITED_ENTRY_COUNT]), world.draw_bool(0.6));
+        let [source_id, target_id] = run_without_error(&writer, |client| async move {
+            let source = client.create_directories(&format!("/source-{round}")).await?;
+            let target = client.create_directories(&format!("/target-{round}")).await?;
+            let fillers = (0..filler_count).map(|index| format!("/source-{round}/{index}"));
+            for path in fillers.chain([format!("/source-{round}/file"), format!("/target-{round}/other")]) {
+                client.open_path(&path, OpenOptions::CREATE).await?.close().await?;
+            }
+            Ok([source.inode_id, target.inode_id])
+        })
+        .await;
+        let (file, _other_file) =
+            join(open_without_handle(&reader, source_id, "file"), open_without_handle(&other, target_id, "other"))
+                .await;
+        let file_id = file.get_inode();
+        let change_name = move |client: epochfs_client::Client| async move {
+            match change {
+                LinkByReader => client.link(file_id, target_id, b"file").await.map(drop),
+                _ => client.rename(source_id, b"file", target_id, b"file", RenameMode::Replace).await,
+            }
+        };
+        if matches!(change, RenameByReader | LinkByReader) {
+            run_without_error(&reader, change_name).await;
+        }
+        let save_during_pause = async {
+            if restarts_leader {
+                injector.power_off_nodes(&cluster.list_nodes(&[NodeKind::Metadata]), Duration::ZERO).await;
+            }
+            if change == RenameByWriter {
+                run_without_error(&writer, change_name).await;
+            }
+            sleep(Duration::from_secs(1)).await;
+            run_without_error(&other, |client| async move { client.read_directory(target_id, 0, 100).await }).await;
+            let opens_by_name = change != None && world.draw_bool(0.5);
+            run_without_error(&writer, |client| async move {
+                let file = match opens_by_name {
+                    true => client.open_path(&format!("/target-{round}/file"), OpenOptions::CREATE).await?,
+                    false => client.open_inode(file_id, OpenOptions::WRITE).await?,
+                };
+                file.set_size(1).await?;
+                file.close().await
+            })
+            .await;
+            let size = cache.update_file(file_id, |cached| cached.size);
+            assert_eq!(size, 1, "stale size after {change:?}, with {filler_count} further entries");
+        };
+        join(injector.pause_node(&reader, PAUSE_TIME), save_during_pause).await;
+    }
 }

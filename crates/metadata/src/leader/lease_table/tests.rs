@@ -62,10 +62,24 @@ fn idle_directory_is_recalled_and_forgotten() {
     (0..2).for_each(|_| table.sweep_directories(now + IDLE_TIMEOUT));
     let grant = table.renew_leases(READER, now + IDLE_TIMEOUT);
     assert_eq!(grant.recalled_ids, [DIRECTORY]);
-    assert_eq!(table.list_unconfirmed_readers(table.get_covering_id(FILE)), [READER]);
-    assert!(table.has_unconfirmed_recalls());
+    assert_eq!(Vec::from_iter(table.iter_unconfirmed_readers(table.get_covering_id(FILE))), [(DIRECTORY, READER)]);
     table.confirm_recalls(READER, grant.cursor);
-    assert!(!table.has_unconfirmed_recalls());
+    assert_eq!(table.iter_unconfirmed_readers(DIRECTORY).count(), 0);
     table.sweep_directories(now + IDLE_TIMEOUT);
     assert!(table.directories.is_empty() && table.parent_ids.is_empty());
+}
+
+#[test]
+fn inherited_lease_covers_its_files_or_all_files_until_the_confirmation() {
+    const LINKED_DIRECTORY: InodeId = InodeId(12);
+    const UNREAD_DIRECTORY: InodeId = InodeId(13);
+    let now = Instant::now();
+    let mut table = LeaseTable::new(7, now);
+    table.recall_inherited_lease(READER, DIRECTORY, Some(vec![FILE]), now);
+    table.recall_inherited_lease(WRITER, LINKED_DIRECTORY, Some(vec![FILE]), now);
+    table.recall_inherited_lease(WRITER, UNREAD_DIRECTORY, None, now);
+    assert_eq!(table.inherited.iter_holders(FILE).count(), 3);
+    assert_eq!(Vec::from_iter(table.inherited.iter_holders(InodeId(14))), [(UNREAD_DIRECTORY, WRITER)]);
+    table.confirm_recalls(WRITER, RecallCursor { leader_id: 7, sequence: 2 });
+    assert_eq!(Vec::from_iter(table.inherited.iter_holders(FILE)), [(DIRECTORY, READER)]);
 }

@@ -45,3 +45,20 @@ fn file_that_left_a_directory_is_deleted_with_its_last_retention_lease() {
     fixture.evict_session(session_ids[1], Epoch(2));
     assert_eq!(get_refusal(fixture.state.get_committed_attributes(handle.inode_id)), Err(MetadataError::StaleInode));
 }
+
+#[test]
+fn moved_file_is_not_opened_for_writing_by_name_beside_a_retention_lease() {
+    let mut fixture = Fixture::new();
+    fixture.apply(Change::RaiseFeatureVersion(FeatureVersion::V4)).unwrap();
+    let handle = fixture.open_in_new_session("file", Access::Read);
+    let writer_id = fixture.open_session();
+    fixture.mutate(handle.session_id, Operation::AcquireRetentionLease(ROOT)).unwrap();
+    let (source, entry) = (build_entry(ROOT, "file"), build_entry(ROOT, "moved"));
+    let rename =
+        Operation::Rename { source, target: entry.clone(), mode: RenameMode::Replace, user: None, replaced_id: None };
+    fixture.mutate(writer_id, rename).unwrap();
+    let open = Operation::OpenEntry { entry, create: None, is_exclusive: false, access: Access::Write };
+    assert_eq!(fixture.mutate(writer_id, open.clone()), Err(MetadataError::LeaseHeld));
+    fixture.mutate(handle.session_id, Operation::ReturnRetentionLease(ROOT)).unwrap();
+    assert!(matches!(fixture.mutate(writer_id, open), Ok(Outcome::Opened(_))));
+}
