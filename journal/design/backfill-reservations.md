@@ -28,6 +28,13 @@ Repair left 10% for writes, also where that kept data at two copies although thr
 that reserve would stop all writes after a failure in a pool that cannot hold the copies, and still leave it degraded. It now takes
 three quarters of the reserve if that lets the server finish, and otherwise none.
 
+That test first counted only the listed groups. But the groups of one failure activate in batches, one for each coordinator. In seed 100 of
+`failure_in_a_well_filled_pool`, a server saw 8 of its 16 groups: 7.8 MB fitted in 10.9 MB, so it took 2.1 MB of its 5.3 MB reserve, and then refused
+the other 8. A write got `ENOSPC` 8 s later. The exemptions for reserved and returning groups, which were the first suspects, played no part.
+
+Each group that the server is proposed for, or could not list, now counts as the largest listed one. The map proposes all groups of a failure in one
+revision, so none is missed. Waiting until all groups are listed was rejected, because one unavailable group would then stop the repair of the others.
+
 ## Writes that waited for conversions without space
 
 `failure_in_a_pool_full_of_fragments` failed in 1 to 2 of 80 seeds. A write waits while its server has fragments, because their

@@ -135,6 +135,8 @@ pub enum Safeguard {
     SharedSpaceDeadline,
     /// A member copies a group only if all of its missing bytes fit, and otherwise refuses it.
     BackfillReservation,
+    /// A repair takes the write reserve only if the groups that are not listed yet would fit too.
+    UnlistedGroupEstimate,
     /// The map service replaces a member that has refused a group.
     RefusedGroupReturn,
     /// A group refuses a write from before a truncation.

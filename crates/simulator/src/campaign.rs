@@ -101,6 +101,7 @@ pub const SAFEGUARDS: &[Safeguard] = &[
     Safeguard::BlockedConversionReport,
     Safeguard::SharedSpaceDeadline,
     Safeguard::BackfillReservation,
+    Safeguard::UnlistedGroupEstimate,
     Safeguard::AllocationCheck,
     Safeguard::WithheldSpace,
     Safeguard::ReservationRelease,

@@ -27,6 +27,11 @@ fn copy_without_a_reservation_is_detected() {
 }
 
 #[test]
+fn repair_that_overlooks_unlisted_groups_is_detected() {
+    require_failure(Safeguard::UnlistedGroupEstimate, "repair_with_delayed_activations", "taken the write reserve");
+}
+
+#[test]
 fn refused_group_that_does_not_return_is_detected() {
     require_failure(Safeguard::RefusedGroupReturn, "group_that_exceeds_its_server", "the migration is deadlocked");
 }

@@ -243,7 +243,9 @@ impl Backfill {
     /// Returns the refused ones of `groups`, in ascending order. Those without a job keep their `previous` refusals.
     fn reserve_space(&self, groups: &[GroupIndex], jobs: &[Job], previous: &[RefusedGroup]) -> Vec<RefusedGroup> {
         let epochs = BTreeMap::from_iter(jobs.iter().map(|job| (job.group, job.phase.epoch)));
-        let demands = self.space.reserve_backfill_space(groups, jobs.iter().map(|job| job.demand).collect());
+        let unlisted_count = if jobs.is_empty() { 0 } else { self.count_unlisted_groups(&epochs) };
+        let demands = jobs.iter().map(|job| job.demand).collect();
+        let demands = self.space.reserve_backfill_space(groups, demands, unlisted_count);
         let mut refusals = Vec::from_iter(demands.into_iter().map(|Demand { group, missing_bytes, .. }| {
             let cause = format_args!("group {group} lacks {missing_bytes} bytes, which do not fit");
             self.node.groups.failure_log.log_failure("copy missing data", cause);
@@ -253,6 +255,21 @@ impl Backfill {
         refusals.extend(previous.iter().filter(|refusal| is_unlisted(refusal.group)));
         refusals.sort_unstable_by_key(|refusal| refusal.group);
         refusals
+    }
+
+    /// Counts the groups that this server must copy, or is proposed for, and that are neither `listed` nor reserved.
+    fn count_unlisted_groups(&self, listed: &BTreeMap<GroupIndex, Epoch>) -> u64 {
+        let lacks_data = |group: &GroupIndex| {
+            let locked = self.node.groups.lock(*group);
+            let Group { proposal, configuration, .. } = locked.get_row();
+            let proposed_members = proposal.as_ref().and_then(|proposal| proposal.members);
+            let members = proposed_members.or(configuration.as_ref().map(|active| active.members));
+            members.is_some_and(|members| members.contains(&self.node.identity))
+                && (locked.get_installed_configuration().is_none() || !locked.get_gaps().is_empty())
+        };
+        let mut groups = self.node.follower.list_groups(|sets| &sets.local);
+        groups.retain(|group| !listed.contains_key(group) && !self.space.is_backfill_reserved(*group));
+        groups.into_iter().filter(lacks_data).count() as u64
     }
 
     /// Sends `refusals` to the map service, unless `reported` names the same configurations.

@@ -28,7 +28,7 @@ pub struct Demand {
 }
 
 /// The space that all reservations share.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct Budget {
     /// Bytes that fit once compaction has finished.
     pub free_bytes: u64,
@@ -40,6 +40,8 @@ pub struct Budget {
     pub withheld_bytes: u64,
     /// Further bytes, for groups that are reserved or catching up. Writes in flight can take a part of a reservation.
     pub overrun_bytes: u64,
+    /// The groups that this server must copy too, and that have neither a demand nor a reservation yet.
+    pub unlisted_group_count: u64,
 }
 
 /// The demands that have got no reservation.
@@ -90,7 +92,12 @@ impl BackfillReservations {
         });
         let was_reserved = Vec::from_iter(demands.iter().map(|demand| self.0.remove(&demand.group).is_some()));
         let mut reserved_bytes = self.sum_bytes();
-        let required_bytes = reserved_bytes + demands.iter().map(|demand| demand.missing_bytes).sum::<u64>();
+        let missing_sizes = demands.iter().map(|demand| demand.missing_bytes);
+        // The groups of one failure activate in batches, and the first batch alone must not seem to finish the repair.
+        let unlisted_bytes = missing_sizes.clone().max().unwrap_or(0)
+            * budget.unlisted_group_count
+            * u64::from(is_safeguard_enabled(Safeguard::UnlistedGroupEstimate));
+        let required_bytes = reserved_bytes + missing_sizes.sum::<u64>() + unlisted_bytes;
         let mut unmet = UnmetDemands::default();
         for (demand, was_reserved) in demands.into_iter().zip(was_reserved) {
             let get_limit = |free_bytes: u64| {
@@ -135,8 +142,7 @@ mod tests {
 
     /// Returns the indexes of the refused groups.
     fn plan_demands(reservations: &mut BackfillReservations, demands: &[Demand], free_bytes: u64) -> Vec<u32> {
-        let budget =
-            Budget { withheld_bytes: 0, free_bytes, fragment_bytes: 0, write_reserve_bytes: 40, overrun_bytes: 5 };
+        let budget = Budget { free_bytes, write_reserve_bytes: 40, overrun_bytes: 5, ..Budget::default() };
         reservations
             .plan_demands(&GROUPS, demands.to_vec(), budget)
             .refused
@@ -167,10 +173,19 @@ mod tests {
     }
 
     #[test]
+    fn repair_leaves_the_write_reserve_if_the_unlisted_groups_would_not_fit() {
+        let refusal_counts = [0, 1].map(|unlisted_group_count| {
+            let budget = Budget { free_bytes: 100, write_reserve_bytes: 40, unlisted_group_count, ..Budget::default() };
+            let demands = Vec::from([0, 1, 2].map(|index| create_demand(index, Repair, 30)));
+            BackfillReservations::default().plan_demands(&GROUPS, demands, budget).refused.len()
+        });
+        assert_eq!(refusal_counts, [0, 1]);
+    }
+
+    #[test]
     fn group_that_needs_the_space_of_fragments_waits() {
         let mut reservations = BackfillReservations::default();
-        let budget =
-            Budget { withheld_bytes: 0, free_bytes: 50, fragment_bytes: 30, write_reserve_bytes: 0, overrun_bytes: 0 };
+        let budget = Budget { free_bytes: 50, fragment_bytes: 30, ..Budget::default() };
         let demands = Vec::from([0, 1, 2].map(|index| create_demand(index, Migration, 30)));
         let unmet = reservations.plan_demands(&GROUPS, demands, budget);
         assert_eq!((reservations.sum_bytes(), unmet.waiting_bytes, unmet.refused.len()), (30, 30, 1));

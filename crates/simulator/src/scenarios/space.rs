@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use epochfs_client::{Error, OpenOptions};
 use epochfs_protocol::admin::{ChangeServers, Health, ServerChange, SetMigration};
+use epochfs_protocol::map::ServerStatistics;
 use epochfs_runtime::spawn_owned;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -127,6 +128,33 @@ pub(super) async fn failure_that_blocks_conversions(injector: Arc<Injector>) {
     write_chunks(&cluster.draw_node(&[NodeKind::Client]), "/next", u64::MAX).await;
     remove_file(cluster, "/archive").await;
     remove_file(cluster, "/next").await;
+}
+
+/// A server fails, and the others cannot hold its data. One coordinator's activations are late, so a new member first
+/// learns of half of its groups, which would fit. Repair still leaves the write reserve.
+pub(super) async fn repair_with_delayed_activations(injector: Arc<Injector>) {
+    const ACTIVATION_DELAY: Duration = Duration::from_millis(500);
+    let cluster = &injector.cluster;
+    sleep(REPORT_TIME).await;
+    save_file(cluster, "/archive", count_available_chunks(cluster, 82).await).await;
+    sleep(REPORT_TIME).await;
+    let [failed_node, coordinator] = cluster.draw_servers::<2>();
+    let _hold = failed_node.hold_restart();
+    failed_node.machine.lose_power();
+    while cluster.fetch_map().await.groups.iter().all(|group| group.proposal.is_none()) {}
+    injector.block_messages(&[coordinator], &cluster.list_nodes(&[NodeKind::Map]), sleep(ACTIVATION_DELAY)).await;
+    sleep(2 * REPORT_TIME).await;
+    for row in cluster.fetch_status().await.servers.iter().filter(|row| row.server.down_since.is_none()) {
+        let ServerStatistics { stored_bytes, available_bytes, write_reserve_permille, .. } = row.statistics;
+        let reserve_bytes = (stored_bytes + available_bytes) / 1000 * write_reserve_permille;
+        // The index of the copied groups takes a little of it.
+        assert!(
+            reserve_bytes > 0 && available_bytes >= reserve_bytes / 10 * 9,
+            "repair has taken the write reserve: {} has {available_bytes} of {reserve_bytes} bytes",
+            row.server.name
+        );
+    }
+    remove_file(cluster, "/archive").await;
 }
 
 async fn set_migration_rate(injector: &Injector, max_bytes_per_second: Option<u64>) {
