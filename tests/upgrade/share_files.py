@@ -1,9 +1,8 @@
 """Changes and reads files through several mounts, which keep them open, and compares each result with a model.
 
-Usage: share_files.py NAME STOP_FILE simultaneous|alternating MOUNT...
+Usage: share_files.py NAME STOP_FILE MOUNT...
 
-It ends once STOP_FILE exists. The files are removed, and NAME is also the seed. With `alternating`, only one mount at a
-time has the mapped file open.
+It ends once STOP_FILE exists. The files are removed, and NAME is also the seed.
 """
 
 import mmap
@@ -83,20 +82,6 @@ def share_mappings(paths: list[Path], generator: random.Random, stop_path: Path)
     assert all(path.read_bytes() == expected for path in paths)
 
 
-def alternate_mappings(paths: list[Path], generator: random.Random, stop_path: Path) -> None:
-    """Maps the file on one mount after another, and reads and changes it there."""
-    expected, step_count = bytearray(generator.randbytes(MAPPED_SIZE)), 0
-    paths[0].write_bytes(expected)
-    while step_count < MIN_STEP_COUNT or not stop_path.exists():
-        step_count += 1
-        with open(generator.choice(paths), "r+b") as file, mmap.mmap(file.fileno(), MAPPED_SIZE) as mapping:
-            assert mapping[:] == expected, step_count
-            offset, length = choose_range(generator, MAPPED_SIZE)
-            mapping[offset : offset + length] = expected[offset : offset + length] = generator.randbytes(length)
-            mapping.flush()
-        assert generator.choice(paths).read_bytes() == expected, step_count
-
-
 def share_appends(paths: list[Path], _: random.Random, stop_path: Path) -> None:
     """Appends records through all mounts at once."""
 
@@ -121,9 +106,8 @@ def share_appends(paths: list[Path], _: random.Random, stop_path: Path) -> None:
 
 
 def main() -> None:
-    name, stop_path, mapping_mode, *mounts = sys.argv[1:]
-    mapping_workload = {"simultaneous": share_mappings, "alternating": alternate_mappings}[mapping_mode]
-    workloads = [share_descriptors, mapping_workload, share_appends]
+    name, stop_path, *mounts = sys.argv[1:]
+    workloads = [share_descriptors, share_mappings, share_appends]
     # A page fault holds Python's interpreter lock, so each workload has its own process.
     pids = []
     for workload in workloads:

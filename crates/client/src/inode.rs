@@ -22,6 +22,7 @@ mod size;
 mod size_bounds;
 mod size_watch;
 mod sync;
+mod watched_pages;
 mod write;
 mod write_fence;
 

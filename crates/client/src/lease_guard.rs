@@ -1,12 +1,16 @@
 //! The guard that keeps a file's lease from moving.
 
+use std::ops::Range;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use epochfs_data_client::RangeLock;
 use epochfs_protocol::metadata::Lease;
+use futures::future::select_all;
 use tokio::sync::{oneshot, watch};
 
 use crate::session::Session;
+use crate::watch::Watch;
 
 /// A lock that a [`LeaseGuard`] holds in addition to its lease.
 pub(crate) enum GuardedLock {
@@ -28,15 +32,34 @@ pub struct LeaseGuard {
     /// Its value says whether the guard is recalled. The recall ends when all receivers are dropped.
     recall: watch::Receiver<bool>,
     lock: Option<Arc<GuardedLock>>,
+    pub(crate) watch: Option<Arc<Watch>>,
 }
 
 impl LeaseGuard {
     pub(crate) fn new(lease: Lease, session: Arc<Session>, recall: watch::Receiver<bool>) -> Self {
-        Self { lease, session, recall, lock: None }
+        Self { lease, session, recall, lock: None, watch: None }
     }
 
     pub(crate) fn add_lock(self, lock: GuardedLock) -> Self {
         Self { lock: Some(Arc::new(lock)), ..self }
+    }
+
+    pub(crate) fn add_watch(self, watch: Watch) -> Self {
+        Self { watch: Some(Arc::new(watch)), ..self }
+    }
+
+    /// Returns whether other clients can change the file. See [`crate::File::demand_lease_or_watch`].
+    pub fn is_watch(&self) -> bool {
+        self.watch.is_some()
+    }
+
+    /// Records that the writable pages of `range` were filled with `chunks`, for [`crate::File::write_pages`].
+    pub fn record_pages(&self, range: Range<u64>, chunks: &[Bytes]) {
+        self.watch.iter().for_each(|watch| watch.record_pages(range.clone(), chunks));
+    }
+
+    fn list_recalls(&self) -> impl Iterator<Item = &watch::Receiver<bool>> {
+        std::iter::once(&self.recall).chain(self.watch.as_ref().map(|watch| &watch.recall))
     }
 
     /// Returns the lease.
@@ -56,17 +79,18 @@ impl LeaseGuard {
 
     /// Returns whether [`Self::wait_for_recall`] would return at once.
     pub fn is_recalled(&self) -> bool {
-        *self.recall.borrow() || self.recall.has_changed().is_err() || self.session.check_active().is_err()
+        self.list_recalls().any(|recall| *recall.borrow() || recall.has_changed().is_err())
+            || self.session.check_active().is_err()
     }
 
     /// Waits until a call of any client needs the guard to be dropped, or the session has ended.
     pub async fn wait_for_recall(&self) {
-        let mut recall = self.recall.clone();
         // The sender is dropped with the file's state.
-        self.session
-            .run_until_ended(async { recall.wait_for(|is_recalled| *is_recalled).await.ok().map(drop) })
-            .await
-            .ok();
+        let wait_for_recall = |mut recall: watch::Receiver<bool>| {
+            Box::pin(async move { recall.wait_for(|is_recalled| *is_recalled).await.ok().map(drop) })
+        };
+        let recalls = select_all(self.list_recalls().cloned().map(wait_for_recall));
+        self.session.run_until_ended(recalls).await.ok();
     }
 }
 

@@ -131,7 +131,22 @@ impl MountState {
         let set_size = async |file: &File| {
             file.set_size_unannounced(size).await?;
             ticket.start_announcement();
-            file.announce_changes().await
+            let mut announcement = std::pin::pin!(file.announce_changes());
+            loop {
+                match tokio::time::timeout(TRUNCATION_TIMEOUT, &mut announcement).await {
+                    Ok(result) => return result,
+                    // Another mount's truncation can wait for the watched pages, which this one keeps unwritten.
+                    Err(_)
+                        if request
+                            .kernel_file
+                            .as_ref()
+                            .is_some_and(|file| file.has_watch() && file.has_exclusive_lease()) =>
+                    {
+                        return Err(Error::Interrupted);
+                    }
+                    Err(_) => {}
+                }
+            }
         };
         if let Some(file) = &request.file {
             set_size(file.get_file()).await?;

@@ -148,8 +148,17 @@ impl KernelFile {
     /// Returns the guard of the pages' exclusive lease. A running change must use it instead of demanding a lease, because a
     /// demand waits for a recall, and the recall for that change.
     pub fn share_exclusive_lease(&self) -> Option<LeaseGuard> {
+        self.find_writable_guard().filter(|guard| !guard.is_watch())
+    }
+
+    /// Returns the guard of the lease or the watch under which pages can be dirty.
+    fn find_writable_guard(&self) -> Option<LeaseGuard> {
         let state = self.state.lock();
         state.lease_guard.clone().filter(|_| state.cache.get_lease() == Some(PageLease::Exclusive))
+    }
+
+    pub fn has_watch(&self) -> bool {
+        self.state.lock().lease_guard.as_ref().is_some_and(LeaseGuard::is_watch)
     }
 
     pub fn has_page_reads(&self) -> bool {
@@ -261,9 +270,9 @@ impl KernelFile {
         };
         let lease = if lease == PageLease::Read { Lease::Read } else { Lease::Exclusive };
         self.resizing_replies.wait_until_applied().await;
-        let demand = async move { file?.get_file().demand_lease(lease).await.ok() };
+        let demand = async move { file?.get_file().demand_lease_or_watch(lease).await.ok() };
         let Some(guard) = demand.await else { return send_event(Event::LeaseRefused, None) };
-        send_event(Event::LeaseGranted, Some(&guard));
+        send_event(if guard.is_watch() { Event::WatchGranted } else { Event::LeaseGranted }, Some(&guard));
         guard.wait_for_recall().await;
         send_event(Event::LeaseRecalled, Some(&guard));
         std::future::pending().await

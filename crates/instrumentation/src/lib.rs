@@ -179,6 +179,10 @@ pub enum Safeguard {
     ReplyStamp,
     /// On a kernel whose invalidation does not wait for the writes of pages, a null read does.
     NullRead,
+    /// Before feature version 4, another client's save waits until the watched pages are dropped.
+    WatchRecall,
+    /// Only the changed bytes of a watched page are written.
+    PageComparison,
     /// A mutation waits until the read leases on its directories are returned or have expired.
     DirectoryRecall,
     /// A client stops using its read leases on directories when they expire.

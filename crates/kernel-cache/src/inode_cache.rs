@@ -149,8 +149,11 @@ impl InodeCache {
             }
             Event::InodeLocked => self.kernel_size.record_locked_request(None, self.file_size),
             Event::CallerSeen(caller) => self.kernel_size.record_return(caller, false, self.file_size),
-            Event::SizeLearned(size) => self.file_size = size,
-            Event::LeaseGranted => self.lease = self.demand.take().map(|kind| HeldLease::new(kind, self.file_size)),
+            Event::SizeLearned(size) => self.learn_size(size),
+            Event::LeaseGranted | Event::WatchGranted => {
+                let is_watch = event == Event::WatchGranted;
+                self.lease = self.demand.take().map(|kind| HeldLease::new(kind, is_watch, self.file_size));
+            }
             Event::LeaseRefused => {
                 self.demand = None;
                 self.refuse_held_reads();
@@ -167,6 +170,13 @@ impl InodeCache {
                 self.kernel_size.handle_timer(id);
             }
         }
+    }
+
+    fn learn_size(&mut self, size: u64) {
+        // Another mount has extended the file, so a watched page can have zeros instead of its bytes.
+        let is_outdated = size > self.file_size && self.has_pages();
+        self.lease.iter_mut().for_each(|lease| lease.has_outdated_pages |= lease.is_watch && is_outdated);
+        self.file_size = size;
     }
 
     fn add_request(&mut self, id: RequestId, request: Request, caller: Option<CallerId>) {

@@ -205,6 +205,8 @@ pub enum Event {
     SizeLearned(u64),
     /// The lease of the last [`Action::DemandLease`] is held.
     LeaseGranted,
+    /// Like `LeaseGranted`, but other mounts can still use the file, and their saves wait for the recall.
+    WatchGranted,
     /// That demand has failed, because the session has ended. The held reads fail.
     LeaseRefused,
     /// Another client waits for the lease.

@@ -47,6 +47,8 @@ pub const SAFEGUARDS: &[Safeguard] = &[
     Safeguard::UnchangedKernelSize,
     Safeguard::ReplyStamp,
     Safeguard::NullRead,
+    Safeguard::WatchRecall,
+    Safeguard::PageComparison,
     Safeguard::RangeRevocation,
     Safeguard::LeaseRecall,
     Safeguard::LeaseGuardWait,

@@ -37,3 +37,13 @@ fn size_change_before_the_adoption_of_a_reply_is_detected() {
 fn late_write_of_a_page_is_detected() {
     require_failure(Safeguard::NullRead, SCENARIO, "page write without the lease");
 }
+
+#[test]
+fn save_that_leaves_watched_pages_is_detected() {
+    require_failure(Safeguard::WatchRecall, "mappings_before_the_upgrade", "wrong data");
+}
+
+#[test]
+fn write_of_a_whole_watched_page_is_detected() {
+    require_failure(Safeguard::PageComparison, "mappings_before_the_upgrade", "wrong data");
+}

@@ -58,7 +58,8 @@ impl Inode {
         }
     }
 
-    async fn send_watch(&self) -> Result<StableSize, Error> {
+    /// Makes the next save of another client notify this one.
+    pub(super) async fn send_watch(&self) -> Result<StableSize, Error> {
         self.session.call_metadata(&WatchFile { session_id: self.session.id, inode_id: self.id }).await
     }
 
@@ -73,6 +74,7 @@ impl Inode {
                 state.size.bounds.record_query(contents, end_offset, epoch);
             }
         }
+        self.session.recall_watches(Some(self.id)).await;
         cache.invalidate_file(self.id, self.get_latest_size()).await;
     }
 

@@ -6,7 +6,7 @@ use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use epochfs_client::metadata::InodeId;
-use epochfs_client::{ExternalCache, get_total_length, is_call_withdrawn};
+use epochfs_client::{Error, ExternalCache, get_total_length, is_call_withdrawn};
 use epochfs_kernel_cache::{ChangeKind, Event, PageLease, Permit, Request};
 use fuser::Errno;
 use futures::future::{BoxFuture, join_all};
@@ -19,6 +19,8 @@ use crate::open_file::OpenFile;
 /// Held reads count against the kernel's limit of background requests, which the writes of a recall need too. Beyond this
 /// number, a read of several pages fails, and the kernel reads the one that it needs without that limit.
 const MAX_PAGE_READ_COUNT: usize = 512;
+/// Upper limit of the attempts of one page read, each of which another mount's truncation has cut short.
+const MAX_WATCHED_READ_COUNT: usize = 100;
 
 /// Lasts until the reply to a page read is sent.
 pub struct PageReadGuard {
@@ -70,21 +72,30 @@ impl MountState {
         if read_count >= MAX_PAGE_READ_COUNT && range.end - range.start > rustix::param::page_size() as u64 {
             return Err(Errno::EIO);
         }
-        let Permit::ReadPages { size_limit } = guard.ticket.wait_for_permit().await? else {
-            unreachable!("a page read gets no other permit");
+        let mut attempt_count = 1;
+        let (chunks, length) = loop {
+            let Permit::ReadPages { size_limit } = guard.ticket.wait_for_permit().await? else {
+                unreachable!("a page read gets no other permit");
+            };
+            let guard_slot = inode.guard_slot.get_or_init(|| {
+                self.files.record_first_page_read(file.get_inode());
+                self.guard_table.insert_inode(file.get_inode())
+            });
+            guard_slot.record_read(range.clone());
+            let length = size_limit.min(range.end).saturating_sub(range.start);
+            let chunks = file.read(range.start, length).await.map_err(convert_error)?;
+            open_file.check_lost_stores()?;
+            if get_total_length(&chunks) == length {
+                break (chunks, length);
+            }
+            // A lost write, or another mount during a watch, has cut the file. The kernel would show zeros up to its size.
+            if !inode.kernel_file.has_watch() || attempt_count == MAX_WATCHED_READ_COUNT {
+                return Err(Errno::EIO);
+            }
+            attempt_count += 1;
+            guard.ticket = inode.kernel_file.submit_request(Request::PageRead(range.clone()), thread_id);
         };
-        let guard_slot = inode.guard_slot.get_or_init(|| {
-            self.files.record_first_page_read(file.get_inode());
-            self.guard_table.insert_inode(file.get_inode())
-        });
-        guard_slot.record_read(range.clone());
-        let length = size_limit.min(range.end).saturating_sub(range.start);
-        let chunks = file.read(range.start, length).await.map_err(convert_error)?;
-        open_file.check_lost_stores()?;
-        // A lost write has cut the file, so the kernel would show zeros up to its size.
-        if get_total_length(&chunks) < length {
-            return Err(Errno::EIO);
-        }
+        inode.kernel_file.find_writable_guard().inspect(|guard| guard.record_pages(range.clone(), &chunks));
         if range.start + length < range.end {
             self.record_short_page_read(&inode.kernel_file, range.start + length, thread_id).await;
         }
@@ -114,11 +125,14 @@ impl OpenFile {
         inode.page_losses.record_write();
         let write = async {
             self.check_lost_pages()?;
-            if !inode.kernel_file.has_exclusive_lease() && file.is_active() {
+            let Some(guard) = inode.kernel_file.find_writable_guard() else {
+                if !file.is_active() {
+                    return Err(convert_error(Error::SessionEnded));
+                }
                 tracing::error!(inode_id = %file.get_inode(), offset, "the kernel writes a page without the exclusive lease");
                 return Err(Errno::EIO);
-            }
-            file.write_within_size(offset, pages).await.map_err(convert_error)
+            };
+            file.write_pages(&guard, offset, pages).await.map_err(convert_error)
         };
         write.await.inspect_err(|errno| inode.page_losses.record_loss(*errno))
     }
@@ -135,7 +149,7 @@ impl OpenFile {
 pub struct KernelCache(pub Weak<MountState>);
 
 impl ExternalCache for KernelCache {
-    /// The kernel has no pages, because the other mount has had a lease. A file that is being opened gets its size then.
+    /// The kernel has no older pages: the other mount has had a lease, or the library has recalled the watch. A file that is being opened gets its size then.
     fn invalidate_file(&self, inode_id: InodeId, _: u64) -> BoxFuture<'_, ()> {
         Box::pin(async move {
             let Some(state) = self.0.upgrade() else { return };

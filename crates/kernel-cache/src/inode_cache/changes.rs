@@ -154,6 +154,9 @@ impl InodeCache {
         if change.stage != Stage::Waiting {
             return true;
         }
+        if lease.is_watch {
+            return change.is_truncation() && self.has_pages();
+        }
         if change.is_truncation() {
             if lease.is_ending {
                 record_coverage("kernel cache: truncation during a recall");

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use epochfs_instrumentation::record_coverage;
 
-use super::changes::Stage;
+use super::changes::{Change, Stage};
 use super::{InodeCache, WHOLE_FILE};
 use crate::kernel_size::SizeNeeds;
 use crate::outbox::Outbox;
@@ -26,6 +26,8 @@ enum Turn {
 #[derive(Debug)]
 pub(super) struct HeldLease {
     pub kind: PageLease,
+    /// Whether other mounts' saves wait for its release. A change can wait for theirs, so only a truncation runs under it.
+    pub is_watch: bool,
     /// The file's size at the grant.
     pub initial_size: u64,
     /// No cached page has data beyond this offset.
@@ -40,9 +42,10 @@ pub(super) struct HeldLease {
 }
 
 impl HeldLease {
-    pub fn new(kind: PageLease, initial_size: u64) -> Self {
+    pub fn new(kind: PageLease, is_watch: bool, initial_size: u64) -> Self {
         Self {
             kind,
+            is_watch,
             initial_size,
             data_end_offset: 0,
             has_outdated_pages: false,
@@ -98,7 +101,12 @@ impl InodeCache {
         let has_truncation = self.changes.iter().any(|change| change.is_truncation());
         let awaits_truncation =
             self.changes.iter().any(|change| change.is_truncation() && change.stage <= Stage::Running);
+        // The first reads of a watch cannot precede a change for which the kernel ignores lower sizes.
+        let is_watch_blocking = |change: &Change| {
+            change.stage == Stage::Waiting && change.locks_size() && !(change.is_truncation() && self.has_pages())
+        };
         self.open_count == 0
+            || (lease.is_watch && self.changes.iter().any(is_watch_blocking))
             || lease.kind != self.get_required_lease()
             || (lease.kind == PageLease::Read && awaits_truncation)
             // A lost write or a failed truncation has cut the file.
@@ -110,7 +118,9 @@ impl InodeCache {
         let is_unsuitable = self.is_lease_unsuitable(lease);
         // The barrier needs the inode lock, so it starts before another call can take that and wait for a mount.
         needs.punch_completion = self.kernel_size.punch.is_some();
-        if !lease.is_ending && !is_unsuitable && !lease.has_outdated_pages {
+        let is_awaited = lease.is_watch
+            && (self.changes.iter().any(|change| change.stage == Stage::Waiting) || self.has_truncation_notice());
+        if !lease.is_ending && !is_unsuitable && !lease.has_outdated_pages && !is_awaited {
             return false;
         }
         let has_unleased_change = self.changes.iter().any(|change| change.is_running_without_lease());

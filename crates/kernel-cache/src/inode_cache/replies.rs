@@ -44,6 +44,10 @@ impl InodeCache {
         self.waiters.iter_mut().filter(|waiter| waiter.id == id).for_each(|waiter| waiter.is_expired = true);
     }
 
+    pub(super) fn has_truncation_notice(&self) -> bool {
+        self.waiters.iter().any(|waiter| waiter.request == Request::TruncationNotice)
+    }
+
     pub(super) fn may_raise_size(&self) -> bool {
         self.lease.as_ref().is_none_or(|lease| !lease.has_outdated_pages)
     }

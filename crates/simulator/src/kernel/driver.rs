@@ -121,10 +121,10 @@ impl Driver {
                 let file = file.expect("a page read has a descriptor").0.clone();
                 state.lease_task = Some(spawn_owned(async move {
                     let lease = if is_exclusive { Lease::Exclusive } else { Lease::Read };
-                    let guard = file.demand_lease(lease).await.expect(NO_ERRORS);
+                    let guard = file.demand_lease_or_watch(lease).await.expect(NO_ERRORS);
                     drop(file);
                     kernel.driver.state.lock().lease_guard = Some(guard.clone());
-                    kernel.driver.send_event(Event::LeaseGranted);
+                    kernel.driver.send_event(if guard.is_watch() { Event::WatchGranted } else { Event::LeaseGranted });
                     guard.wait_for_recall().await;
                     kernel.driver.send_event(Event::LeaseRecalled);
                 }));
@@ -258,17 +258,28 @@ impl Driver {
     }
 
     pub async fn read_pages(&self, descriptor: &Descriptor, range: Range<u64>, caller: Option<CallerId>) -> Vec<u8> {
-        let (id, permit) = self.send_request(Request::PageRead(range.clone()), caller).await;
-        let Permit::ReadPages { size_limit } = permit else { panic!("expected pages, got {permit:?}") };
-        let data = self.read_file(descriptor, range.start..size_limit.clamp(range.start, range.end)).await;
-        assert!(self.state.lock().lease_guard.is_some(), "page without a lease: the read of {range:?} is answered");
-        self.send_event(Event::Finished(id));
-        data
+        loop {
+            let (id, permit) = self.send_request(Request::PageRead(range.clone()), caller).await;
+            let Permit::ReadPages { size_limit } = permit else { panic!("expected pages, got {permit:?}") };
+            let end_offset = size_limit.clamp(range.start, range.end);
+            let data = self.read_file(descriptor, range.start..end_offset).await;
+            let guard = self.state.lock().lease_guard.clone();
+            let guard = guard.unwrap_or_else(|| panic!("page without a lease: the read of {range:?} is answered"));
+            guard.record_pages(range.clone(), &[data.clone().into()]);
+            self.send_event(Event::Finished(id));
+            if !guard.is_watch() || range.start + data.len() as u64 == end_offset {
+                return data;
+            }
+        }
     }
 
     pub async fn write_page(&self, Descriptor { file, .. }: &Descriptor, offset: u64, mut data: Vec<u8>) {
         let get_lease = || self.state.lock().cache.get_lease();
         assert_eq!(get_lease(), Some(PageLease::Exclusive), "page write without the lease, at offset {offset}");
+        let watch = self.state.lock().lease_guard.clone().filter(LeaseGuard::is_watch);
+        if let Some(watch) = watch {
+            return file.write_pages(&watch, offset, data.into()).await.expect(NO_ERRORS);
+        }
         data.truncate(file.get_known_size().saturating_sub(offset) as usize);
         file.write(offset, data.into()).await.expect(NO_ERRORS);
     }
