@@ -16,14 +16,11 @@
 **Failed attempt.** A growth beside another writer started a new generation, like a shrinking truncation. It
 [duplicated bytes](growth-duplicates-append.md), and its tombstones blocked the file in a full pool.
 
-**What remains.** The mount applies an uninspected `ftruncate` to at least the file's size like `fallocate`, because it can be the kernel's
-rollback of a failed write. It therefore does not cut a concurrent append.
-Two attempts made it an ordinary truncation if its size exceeded the kernel's. With the mount's bound of that size, the test still failed. With a query of
-the kernel's size, it failed in 4 of 6 runs, for a reason that was not found. Both were undone, because a misjudged rollback would cut saved records.
+**What remains.** An uninspected `ftruncate` [had its own cause](design/write-rollbacks.md).
 An uninspected `RWF_APPEND` [cannot be ordered](rwf-append-after-faults.md) with a growth.
 
 **Tests.** `tests/regressions/client/test_append_beside_growth.py`, and the scenario `appends_beside_size_changes`, which fails in 4 of 12 seeds without the lock.
-`test_append_order_limits.py` has the expected failures.
+`test_append_order_limits.py` has the expected failure.
 
 **Cost.** Without a lease, `ftruncate` and `fallocate` take two more commits and a size query, and a growth takes one read. A mount that is
 paused in such a call blocks the file's appends. Files under range leases or an exclusive lease send no more messages. The median of 300 growing

@@ -40,10 +40,9 @@ impl MountState {
         let Some(kernel_file) = kernel_file else {
             return Ok((self.apply_attribute_request(request, None).await?, None));
         };
-        let min_rollback_size = kernel_file.get_min_rollback_size();
+        let is_former_size = request.changes.size.is_some_and(|size| kernel_file.may_have_had_size(size));
         kernel_file.record_inode_lock();
         if request.changes.size.is_none() {
-            self.discard_truncation_notice(&request);
             let mut attributes = None;
             // The write of an earlier store would replace the time.
             let orders_stores = request.changes.mtime.is_some() && kernel_file.has_exclusive_lease();
@@ -65,7 +64,7 @@ impl MountState {
             return Err(Errno::EINTR);
         }
         let truncation = async {
-            let changes = self.filter_write_rollback(&request, min_rollback_size).await?;
+            let changes = self.filter_write_rollback(&request, is_former_size).await?;
             self.apply_attribute_request(AttributeRequest { changes, ..request }, Some(&ticket)).await
         };
         let result = truncation.await;

@@ -129,22 +129,15 @@ impl DirectRequest {
             if self.direction == Direction::Read {
                 file.split_reads.record_misplaced_repetition(thread_id);
             }
-            return Err(self.refuse_request(file, Errno::EINTR));
+            return Err(Errno::EINTR);
         }
         if thread_id != 0 && self.uses_descriptor_offset(state, file).await {
-            return Err(self.refuse_request(file, Errno::EINVAL));
+            return Err(Errno::EINVAL);
         }
         let result = operation.await;
         let byte_count = result.as_ref().map_or(0, count_bytes);
         repetitions.inspect(|repetitions| repetitions.lock().record_reply(request, byte_count));
         result
-    }
-
-    fn refuse_request(self, file: &OpenFile, errno: Errno) -> Errno {
-        if self.direction == Direction::Write {
-            file.get_inode().truncation_notices.discard_notices();
-        }
-        errno
     }
 
     fn is_append(self) -> bool {

@@ -7,7 +7,7 @@ mod probe;
 mod replies;
 mod table;
 
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 
 use epochfs_client::LeaseGuard;
@@ -53,8 +53,6 @@ pub struct KernelFile {
     mount: Weak<MountState>,
     /// The locks of the file table and of the client library follow this one.
     state: Mutex<DriverState>,
-    /// The lowest [`Self::get_lower_bound`] since the last request under the exclusive inode lock.
-    min_rollback_size: AtomicU64,
     /// Each running call that needs a descriptor of the file has a receiver.
     descriptor_users: tokio::sync::watch::Sender<()>,
     pub padding: PagePadding,
@@ -119,7 +117,6 @@ impl KernelFile {
             inode_id: InodeId(attributes.ino.0),
             mount: Arc::downgrade(mount),
             state: Mutex::new(state),
-            min_rollback_size: AtomicU64::new(attributes.size),
             descriptor_users: Default::default(),
             padding: PagePadding::default(),
             seek_replies: PendingReplies::default(),
@@ -136,9 +133,13 @@ impl KernelFile {
         *self.state.lock().cache.get_kernel_sizes().end()
     }
 
-    /// Returns a lower bound of every size that a running write call can have read.
-    pub fn get_min_rollback_size(&self) -> u64 {
-        self.min_rollback_size.load(Ordering::SeqCst)
+    /// Returns whether the kernel can have had `size` since the last [`Self::record_inode_lock`].
+    pub fn may_have_had_size(&self, size: u64) -> bool {
+        self.state.lock().cache.may_have_had_size(size)
+    }
+
+    pub fn has_former_sizes(&self) -> bool {
+        self.state.lock().cache.has_former_sizes()
     }
 
     pub fn has_pages(&self) -> bool {
@@ -167,9 +168,7 @@ impl KernelFile {
 
     /// Records a request under the exclusive inode lock, other than a write. The earlier ones have returned.
     pub fn record_inode_lock(self: &Arc<Self>) {
-        let state = &mut *self.state.lock();
-        self.apply_event(state, Event::InodeLocked);
-        self.min_rollback_size.store(*state.cache.get_kernel_sizes().start(), Ordering::SeqCst);
+        self.send_event(Event::InodeLocked);
     }
 
     /// Records that the earlier system calls of `thread_id` have returned.
@@ -217,7 +216,6 @@ impl KernelFile {
                 self.start_action(&mount, state, action);
             }
         }
-        self.min_rollback_size.fetch_min(*state.cache.get_kernel_sizes().start(), Ordering::SeqCst);
     }
 
     fn start_action(self: &Arc<Self>, mount: &Arc<MountState>, state: &mut DriverState, action: Action) {

@@ -98,6 +98,16 @@ impl InodeCache {
         self.kernel_size.get_expected_sizes()
     }
 
+    /// Returns whether the kernel can have had `size` since the last [`Event::InodeLocked`].
+    pub fn may_have_had_size(&self, size: u64) -> bool {
+        self.kernel_size.history.contains(size)
+    }
+
+    /// Returns whether [`Self::may_have_had_size`] holds for several sizes.
+    pub fn has_former_sizes(&self) -> bool {
+        self.kernel_size.history.has_several_sizes()
+    }
+
     /// Returns whether the file has a descriptor or a mapping.
     pub fn is_open(&self) -> bool {
         self.open_count > 0
@@ -147,7 +157,11 @@ impl InodeCache {
                 self.changes.retain(|change| change.id != id);
                 self.waiters.retain(|waiter| waiter.id != id);
             }
-            Event::InodeLocked => self.kernel_size.record_locked_request(None, self.file_size),
+            Event::InodeLocked => {
+                self.kernel_size.record_locked_request(None, self.file_size);
+                let sizes = self.get_kernel_sizes();
+                self.kernel_size.history.restrict_to(sizes);
+            }
             Event::CallerSeen(caller) => self.kernel_size.record_return(caller, false, self.file_size),
             Event::SizeLearned(size) => self.learn_size(size),
             Event::LeaseGranted | Event::WatchGranted => {

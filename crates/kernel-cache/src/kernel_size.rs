@@ -6,6 +6,7 @@ use std::time::Duration;
 use epochfs_instrumentation::{Safeguard, is_safeguard_enabled, record_coverage};
 
 use crate::outbox::Outbox;
+use crate::size_history::SizeHistory;
 use crate::{CallId, CallResult, CallerId, KernelCall, ReplyPlan, Stamp, TimerId};
 
 const FIRST_RETRY_DELAY: Duration = Duration::from_millis(1);
@@ -65,6 +66,8 @@ struct Lowering {
 struct UnappliedWrite {
     caller: Option<CallerId>,
     end_offset: u64,
+    /// The end of the last request, which is lower than `end_offset` if it belongs to a later call.
+    last_end_offset: u64,
     /// Whether another size can have replaced `end_offset`.
     may_be_replaced: bool,
 }
@@ -85,6 +88,8 @@ type Probe = Option<(CallId, u64)>;
 pub struct KernelSize {
     min_size: u64,
     max_size: u64,
+    /// The sizes that the kernel can have had since the last [`crate::Event::InodeLocked`].
+    pub history: SizeHistory,
     /// Rises at each change that outdates the result of a running probe.
     version: u64,
     write: Option<UnappliedWrite>,
@@ -106,6 +111,7 @@ impl KernelSize {
         Self {
             min_size: size,
             max_size: size,
+            history: SizeHistory::new(size),
             version: 0,
             write: None,
             punch: None,
@@ -176,13 +182,23 @@ impl KernelSize {
 
     /// Records a reply that the kernel may adopt or ignore.
     pub fn record_possible_size(&mut self, size: u64) {
+        self.extend_history(size);
         (self.min_size, self.max_size) = (self.min_size.min(size), self.max_size.max(size));
         self.version += 1;
         self.write.iter_mut().for_each(|write| write.may_be_replaced |= size < write.end_offset);
     }
 
+    /// Adds `size` to the history, and the end of a write that can raise it.
+    fn extend_history(&mut self, size: u64) {
+        self.history.insert(size);
+        if let Some(write) = self.write.as_ref().filter(|write| write.last_end_offset > size) {
+            self.history.insert(write.last_end_offset);
+        }
+    }
+
     /// Records the kernel's `size`. A delayed write beyond `file_size` is ignored until its call has returned.
     fn record_size(&mut self, size: u64, file_size: u64) {
+        self.extend_history(size);
         // The write may also have returned, and the next reply with `size` would then replace its end.
         self.write.iter_mut().for_each(|write| write.may_be_replaced |= write.end_offset > file_size.max(size));
         let end_offset = self.write.as_ref().map(|write| write.end_offset).filter(|offset| *offset <= file_size);
@@ -239,7 +255,12 @@ impl KernelSize {
         // A write within the size also raises it, if it is lowered before the caller wakes.
         if end_offset > 0 {
             self.max_size = self.max_size.max(end_offset);
-            let write = self.write.get_or_insert(UnappliedWrite { caller, end_offset, may_be_replaced: false });
+            if end_offset > self.min_size {
+                self.history.insert(end_offset);
+            }
+            let write = UnappliedWrite { caller, end_offset, last_end_offset: end_offset, may_be_replaced: false };
+            let write = self.write.get_or_insert(write);
+            write.last_end_offset = end_offset;
             write.may_be_replaced |= !is_delivered || self.lowering.is_some();
             write.end_offset = write.end_offset.max(end_offset);
         }
@@ -332,6 +353,7 @@ impl KernelSize {
         } else if self.raise.is_some() {
         } else if needs.raise && self.min_size < file_size {
             self.max_size = self.max_size.max(file_size);
+            self.history.insert(file_size);
             self.version += 1;
             self.raise = Some((outbox.start_call(KernelCall::RaiseSize(file_size), None), file_size));
         } else if needs.lowering && self.min_size > file_size {

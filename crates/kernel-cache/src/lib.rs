@@ -21,6 +21,7 @@ mod kernel_size;
 mod messages;
 mod outbox;
 mod page_drop;
+mod size_history;
 
 pub use inode_cache::{InodeCache, KernelProperties};
 pub use messages::*;

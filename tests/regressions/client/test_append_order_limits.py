@@ -52,8 +52,10 @@ def test_write_into_a_later_stripe_of_the_record(reads_hole):
     assert head in [None, data[:50]]
 
 
-@pytest.mark.xfail(reason="known issue; the case can miss its race", strict=False)
-@pytest.mark.parametrize("uninspected_call", ["append", "ftruncate"])
+KERNEL_LIMIT = pytest.mark.xfail(reason="known issue; the case can miss its race", strict=False)
+
+
+@pytest.mark.parametrize("uninspected_call", [pytest.param("append", marks=KERNEL_LIMIT), "ftruncate"])
 def test_uninspected_call_in_a_race_with_a_growth(uninspected_call):
     start_cluster("--servers", 3, "--mounts", 1, "--groups", 8)
     paths = [get_mount_path(0, "log"), f"{mount_outside_pid_namespace()}/log"]

@@ -200,6 +200,7 @@ impl Driver {
         self.send_event(Event::InodeLocked);
         let (sizes, size) = (self.state.lock().cache.get_kernel_sizes(), self.get_kernel().state.lock().size);
         assert!(sizes.contains(&size), "unexpected size: the kernel has {size}, and the mount expects {sizes:?}");
+        assert!(self.state.lock().cache.may_have_had_size(size), "unexpected size: the history lacks {size}");
         descriptor.file.sync().await.expect(NO_ERRORS);
     }
 
