@@ -30,7 +30,14 @@ space pays nothing.
 |---|---|
 | Subtract each commit's written bytes | Rewriting a header 70 times would release 70 times its size |
 | The leader asks the servers what they store | Exact, but 60 million lookups for a checkpoint |
-| Each commit names its ranges (chosen) | Exact up to three ranges. More become a span and a count of distinct bytes, and the remainder counts as evenly spread |
+| Each commit names up to three ranges, and otherwise a span and a count of bytes, which count as evenly spread | Built first, and wrong. An overwrite in the span counted as a first write, and writes to some groups released the space of others |
+| Each commit names all of its ranges | Exact, but 6,000 mounts with interleaved records would send 40 million ranges through the log |
+| A commit names its three longest ranges, and the span of the others, about which the leader asks the servers (chosen) | Exact. Sequential writers cause no lookup. Others cause one request to each server for 8,192 reserved stripes, after the commit has returned |
+
+A piece is now either written or reserved, and every limit errs toward keeping a reservation. Two races could still have
+ended one early. A hole punch and a new allocation can fall between the query and its log entry, so the entry carries the
+file's release revision. They can also fall between another mount's write and its commit, so a file that was punched
+while shared treats all ranges of commits as spans.
 
 Until the commit, written bytes count twice. That can refuse another user's write early, but never a reserved one. The
 limit for fragments ignores reservations, because a checkpoint would otherwise end its own coded writes.

@@ -13,6 +13,8 @@ pub enum Safeguard {
     WithheldSpace,
     /// A commit releases the reserved space that its writes occupy.
     ReservationRelease,
+    /// The span of a commit's scattered writes releases only the bytes that the storage servers have.
+    ExactReservationRelease,
     /// A server refuses a request from an ended session.
     SessionFence,
     /// A coordinator stops the active configuration before it transfers the tail.

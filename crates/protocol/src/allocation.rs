@@ -6,6 +6,7 @@
 
 use std::ops::Range;
 
+use epochfs_map::Layout;
 use epochfs_types::{DataId, Epoch};
 use serde::{Deserialize, Serialize};
 
@@ -14,6 +15,7 @@ use crate::storage::{Fence, Refusal};
 
 crate::define_methods! {
     160, Server: WithholdSpace => Result<u64, Refusal>;
+    161, Server: ListStoredRanges => Result<Vec<Range<u64>>, Refusal>;
     620, Server: FindAllocations => LeaderResponse<Vec<Option<Range<u64>>>>;
 }
 
@@ -46,4 +48,24 @@ pub struct WithholdPosition {
 pub struct FindAllocations {
     /// File contents, and offsets in them.
     pub ranges: Vec<(DataId, Range<u64>)>,
+}
+
+/// Returns parts of `ranges` that have data, from the groups of which the receiver has a complete copy.
+///
+/// A group's other members answer only if its primary may be incomplete.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListStoredRanges {
+    /// The sender's map.
+    pub fence: Fence,
+    /// The file's contents.
+    pub layout: Layout,
+    /// File offsets, each within one stripe.
+    pub ranges: Vec<Range<u64>>,
+}
+
+impl ListStoredRanges {
+    /// Upper limit of the length of `ranges`.
+    pub const MAX_RANGE_COUNT: usize = 8192;
+    /// The receiver omits the remaining `ranges` once its reply has this length.
+    pub const MAX_RESULT_COUNT: usize = 1 << 16;
 }

@@ -3,7 +3,7 @@
 use epochfs_types::ServerId;
 use serde::{Deserialize, Serialize};
 
-use crate::allocation::WithholdSpace;
+use crate::allocation::{ListStoredRanges, WithholdSpace};
 use crate::coding::{CheckFragments, PutFragment};
 use crate::storage::{
     Fence, FindStoredFiles, GetEndOffset, GetEndOffsets, LockRange, Read, Refusal, Truncate, UnlockRange, Write,
@@ -84,4 +84,4 @@ macro_rules! implement_relayable {
 }
 
 implement_relayable!(Truncate, GetEndOffset, GetEndOffsets, FindStoredFiles, PutFragment, CheckFragments);
-implement_relayable!(LockRange, UnlockRange, WithholdSpace);
+implement_relayable!(LockRange, UnlockRange, WithholdSpace, ListStoredRanges);

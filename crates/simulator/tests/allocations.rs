@@ -22,3 +22,9 @@ fn write_into_withheld_space_is_detected() {
 fn unreleased_reservation_is_detected() {
     require_failure(Safeguard::ReservationRelease, SCENARIO_NAME, "written space is still reserved");
 }
+
+#[test]
+fn release_of_a_whole_span_is_detected() {
+    let scenario_name = "scattered_overwrites_of_an_allocation";
+    require_failure(Safeguard::ExactReservationRelease, scenario_name, "have lost their reservation");
+}

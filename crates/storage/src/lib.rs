@@ -52,6 +52,7 @@ mod space;
 mod staging;
 mod startup;
 mod stored_files;
+mod stored_ranges;
 mod survey;
 mod transfer;
 mod transfer_source;

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use epochfs_protocol::Method;
-use epochfs_protocol::allocation::WithholdSpace;
+use epochfs_protocol::allocation::{ListStoredRanges, WithholdSpace};
 use epochfs_protocol::coding::{CheckFragments, PutFragment, ReadFragment};
 use epochfs_protocol::storage::{
     FindStoredFiles, GetEndOffset, GetEndOffsets, LockRange, Read, Truncate, UnlockRange, Write,
@@ -155,6 +155,7 @@ impl Server {
         routes.add_handler(&self.relay, Relay::handle_relayed::<Read>);
         routes.add_handler(&self.relay, Relay::handle_relayed::<Truncate>);
         routes.add_handler(&self.relay, Relay::handle_relayed::<WithholdSpace>);
+        routes.add_handler(&self.relay, Relay::handle_relayed::<ListStoredRanges>);
         routes.add_handler(&self.relay, Relay::handle_relayed::<GetEndOffset>);
         routes.add_handler(&self.relay, Relay::handle_relayed::<GetEndOffsets>);
         routes.add_handler(&self.relay, Relay::handle_relayed::<FindStoredFiles>);
@@ -177,6 +178,7 @@ impl Server {
         routes.add_method(&self.end_offsets, EndOffsets::handle_get_end_offset);
         routes.add_method(&self.end_offsets, EndOffsets::handle_get_end_offsets);
         routes.add_method(&self.node, Node::handle_find_stored_files);
+        routes.add_method(&self.node, Node::handle_list_stored_ranges);
         routes.add_method(&self.scrubber, Scrubber::handle_verify_groups);
         routes.add_method(&self.node, Node::handle_survey_groups);
         routes.add_method(&self.node, Node::handle_survey_extents);

@@ -1,12 +1,12 @@
 //! Reserves a file's space, and tracks the writes that release it.
 
+use std::cmp::Reverse;
 use std::ops::Range;
 use std::sync::Arc;
 
 use epochfs_data_client::split_into_requests;
 use epochfs_protocol::metadata::{
-    Allocate, Contents, EXACT_RANGE_COUNT, GetStatistics, MAX_STORED_RANGE_COUNT, MetadataError, Operation,
-    WrittenRanges,
+    Allocate, Contents, GetStatistics, MAX_STORED_RANGE_COUNT, MetadataError, Operation, WrittenRanges,
 };
 use epochfs_types::FeatureVersion;
 use futures::{StreamExt, stream};
@@ -17,7 +17,7 @@ use super::seek::MAX_CONCURRENT_REQUEST_COUNT;
 use crate::Error;
 use crate::call_token::run_until_withdrawn;
 
-/// Beyond this number of ranges, a repeated write can count as a first one.
+/// Beyond this number of ranges, only their span is kept.
 const MAX_TRACKED_RANGE_COUNT: usize = 1024;
 /// Upper limit of the requests with which an allocation looks for existing data. It reserves the rest of its range.
 const MAX_PROBE_COUNT: usize = 1 << 20;
@@ -29,18 +29,12 @@ pub(super) struct WriteTracker {
     /// The latest run of consecutive writes, which costs them no tree operation. `ranges` does not have it yet.
     run: Range<u64>,
     ranges: RangeSet<u64>,
-    /// The span and the bytes of the ranges that have exceeded [`MAX_TRACKED_RANGE_COUNT`].
-    dropped: Option<(Range<u64>, u64)>,
+    /// The span of the ranges that have exceeded [`MAX_TRACKED_RANGE_COUNT`].
+    dropped_span: Option<Range<u64>>,
 }
 
-fn join_spans(first: &Range<u64>, second: &Range<u64>) -> Range<u64> {
-    first.start.min(second.start)..first.end.max(second.end)
-}
-
-/// Returns the span and the bytes of `ranges` and `earlier`.
-fn summarize_ranges(ranges: &RangeSet<u64>, earlier: Option<(Range<u64>, u64)>) -> Option<(Range<u64>, u64)> {
-    let summaries = ranges.iter().map(|range| (range.clone(), range.end - range.start)).chain(earlier);
-    summaries.reduce(|(span, bytes), (other_span, other_bytes)| (join_spans(&span, &other_span), bytes + other_bytes))
+fn compute_span(ranges: impl Iterator<Item = Range<u64>>) -> Option<Range<u64>> {
+    ranges.reduce(|span, range| span.start.min(range.start)..span.end.max(range.end))
 }
 
 impl WriteTracker {
@@ -66,25 +60,24 @@ impl WriteTracker {
     fn finish_run(&mut self) {
         self.ranges.extend(Some(std::mem::take(&mut self.run)).filter(|run| !run.is_empty()));
         if self.ranges.len() > MAX_TRACKED_RANGE_COUNT {
-            self.dropped = summarize_ranges(&std::mem::take(&mut self.ranges), self.dropped.take());
+            let ranges = std::mem::take(&mut self.ranges);
+            self.dropped_span = compute_span(ranges.into_iter().chain(self.dropped_span.take()));
         }
     }
 
-    /// Returns the writes to `contents` for a commit. An earlier commit can have had all but `uncommitted_bytes` of them.
-    pub fn summarize_writes(&self, contents: Contents, uncommitted_bytes: u64) -> WrittenRanges {
+    /// Returns the writes to `contents` for a commit, of which the longest ranges are exact.
+    pub fn summarize_writes(&self, contents: Contents) -> WrittenRanges {
+        if self.contents != Some(contents) {
+            return WrittenRanges::default();
+        }
         let mut ranges = self.ranges.clone();
         ranges.extend(Some(self.run.clone()).filter(|run| !run.is_empty()));
-        match summarize_ranges(&ranges, self.dropped.clone()).filter(|_| self.contents == Some(contents)) {
-            None => WrittenRanges::None,
-            Some(_) if ranges.len() <= EXACT_RANGE_COUNT && self.dropped.is_none() => {
-                let mut ranges = ranges.iter().map(|range| (range.start, range.end));
-                WrittenRanges::Exact(std::array::from_fn(|_| ranges.next().unwrap_or_default()))
-            }
-            Some((span, bytes)) => WrittenRanges::Scattered {
-                start_offset: span.start,
-                end_offset: span.end,
-                bytes: bytes.min(uncommitted_bytes),
-            },
+        let mut ranges = Vec::from_iter(ranges);
+        ranges.sort_by_key(|range| Reverse(range.end - range.start));
+        let (mut ranges, get_offsets) = (ranges.into_iter(), |range: Range<u64>| (range.start, range.end));
+        WrittenRanges {
+            exact_ranges: std::array::from_fn(|_| ranges.next().map(get_offsets).unwrap_or_default()),
+            remaining_span: compute_span(ranges.chain(self.dropped_span.clone())).map(get_offsets),
         }
     }
 }
@@ -161,17 +154,20 @@ mod tests {
         let mut tracker = WriteTracker::default();
         tracker.record_write(build_contents(0), 900..1000);
         ranges.into_iter().for_each(|range| tracker.record_write(build_contents(1), range));
-        tracker.summarize_writes(build_contents(1), u64::MAX)
+        tracker.summarize_writes(build_contents(1))
     }
 
     #[test]
     fn repeated_writes_and_earlier_contents_do_not_count() {
-        let expected = WrittenRanges::Exact([(0, 10), (20, 40), (0, 0)]);
+        let expected = WrittenRanges { exact_ranges: [(20, 40), (0, 10), (0, 0)], remaining_span: None };
         assert_eq!(summarize_writes([0..10, 20..30, 30..40, 0..10, 5..8]), expected);
+    }
+
+    #[test]
+    fn longest_ranges_are_exact_and_the_span_contains_all_others() {
         let strided_ranges = |count| (0..count).map(|index| 10 * index..10 * index + 4);
-        let expected = WrittenRanges::Scattered { start_offset: 0, end_offset: 94, bytes: 40 };
-        assert_eq!(summarize_writes(strided_ranges(10).chain(strided_ranges(10))), expected);
-        let expected = WrittenRanges::Scattered { start_offset: 0, end_offset: 49_994, bytes: 20_000 };
-        assert_eq!(summarize_writes(strided_ranges(5000)), expected);
+        let expected = WrittenRanges { exact_ranges: [(50, 64), (0, 4), (10, 14)], remaining_span: Some((20, 94)) };
+        assert_eq!(summarize_writes(strided_ranges(10).chain(std::iter::once(54..60))), expected);
+        assert_eq!(summarize_writes(strided_ranges(5000)).remaining_span, Some((0, 49_994)));
     }
 }

@@ -136,7 +136,7 @@ impl SizeState {
             epoch,
             deferred_changes: self.get_uncommitted_changes(),
             freed_bytes: 0,
-            written_ranges: self.writes.summarize_writes(self.bounds.contents, written_bytes),
+            written_ranges: self.writes.summarize_writes(self.bounds.contents),
         })
     }
 

@@ -29,6 +29,7 @@ mod shared_queries;
 mod sizes;
 mod timestamps;
 mod topics;
+mod unreported_writes;
 mod upgrade;
 
 use std::sync::Arc;
@@ -159,6 +160,7 @@ impl Leader {
             self.report_ended_sessions(),
             self.run_repairs(),
             self.run_allocations(),
+            self.resolve_unreported_writes(),
             self.follow_servers(),
             self.report_quorums(),
             self.transfer_leadership_if_isolated(),

@@ -6,9 +6,8 @@
 use std::ops::Range;
 
 use epochfs_map::Layout;
-use epochfs_protocol::metadata::{Allocate, Allocation, InodeId, MetadataError, WrittenRanges};
+use epochfs_protocol::metadata::{Allocate, Allocation, InodeId, MetadataError};
 use epochfs_raft::StateError;
-use epochfs_runtime::{Safeguard, is_safeguard_enabled};
 use epochfs_types::{DataId, SessionId};
 use itertools::Itertools;
 use rangemap::RangeSet;
@@ -18,7 +17,7 @@ use super::inode::FileData;
 use super::keys::RowKind;
 use super::{State, StateResult, require};
 
-/// From this number of a file's pieces on, writes no longer split them, and count as scattered.
+/// From this number of a file's pieces on, a write in the interior of a piece releases no space.
 const MAX_SPLIT_PIECE_COUNT: u64 = 1 << 18;
 /// Number of pieces that one scan reads. Most changes need only one.
 const SCAN_PIECE_COUNT: usize = 4;
@@ -28,8 +27,8 @@ const SCAN_PIECE_COUNT: usize = 4;
 pub struct Piece {
     pub start: u64,
     pub end: u64,
-    /// Between 0 and the length, it is unknown which bytes these are. They then count as evenly spread.
-    pub unwritten_bytes: u64,
+    /// Whether each byte is known to be written. Otherwise each byte has reserved space.
+    pub is_written: bool,
 }
 
 /// The totals over all files. It is a stored format.
@@ -38,6 +37,8 @@ pub struct AllocationTotals {
     piece_count: u64,
     /// Zero before the first allocation.
     group_count: u32,
+    /// The last revision of an `UnreportedWrites`.
+    pub(super) last_revision: u64,
 }
 
 /// The new pieces of an [`Allocate`].
@@ -48,55 +49,31 @@ pub struct AllocationPlan {
 
 impl AllocationPlan {
     pub fn sum_unwritten_bytes(&self) -> u64 {
-        self.pieces.iter().map(|piece| piece.unwritten_bytes).sum()
+        self.pieces.iter().map(|piece| piece.count_unwritten_bytes()).sum()
     }
-}
-
-/// Returns `value * numerator / denominator`, rounded up.
-fn scale_bytes(value: u64, numerator: u64, denominator: u64) -> u64 {
-    (u128::from(value) * u128::from(numerator)).div_ceil(denominator.max(1).into()) as u64
 }
 
 impl Piece {
-    fn get_length(self) -> u64 {
-        self.end - self.start
-    }
-
-    fn is_untouched(self) -> bool {
-        self.unwritten_bytes == self.get_length()
-    }
-
-    fn count_overlap(self, range: &Range<u64>) -> u64 {
-        self.end.min(range.end).saturating_sub(self.start.max(range.start))
+    fn count_unwritten_bytes(self) -> u64 {
+        if self.is_written { 0 } else { self.end - self.start }
     }
 
     /// Returns the parts before, within and after `range`. Each can be empty.
     fn split_around(self, range: &Range<u64>) -> [Self; 3] {
         let [start, end] = [range.start, range.end].map(|offset| offset.clamp(self.start, self.end));
-        let count_unwritten = |offset: u64| scale_bytes(self.unwritten_bytes, offset - self.start, self.get_length());
-        [(self.start, start), (start, end), (end, self.end)].map(|(start, end)| Self {
-            start,
-            end,
-            unwritten_bytes: count_unwritten(end) - count_unwritten(start),
-        })
+        [(self.start, start), (start, end), (end, self.end)].map(|(start, end)| Self { start, end, ..self })
     }
 
-    /// Returns the union with `next`, if they are adjacent and both untouched, partly written or written.
+    /// Returns the union with `next`, if they are adjacent and both written or both unwritten.
     fn merge_with(self, next: Self) -> Option<Self> {
-        let get_class = |piece: Self| (piece.is_untouched(), piece.unwritten_bytes == 0);
-        let unwritten_bytes = self.unwritten_bytes + next.unwritten_bytes;
-        (self.end == next.start && get_class(self) == get_class(next)).then_some(Self {
-            end: next.end,
-            unwritten_bytes,
-            ..self
-        })
+        (self.end == next.start && self.is_written == next.is_written).then_some(Self { end: next.end, ..self })
     }
 
     /// Returns the unwritten bytes by group index. A group occurs at most once.
     pub fn iter_group_bytes(self, layout: Layout, group_count: u32) -> impl Iterator<Item = (usize, u64)> {
         let (stripe_bytes, period) = (u64::from(layout.stripe_size_bytes), u64::from(group_count));
         let stripe_indexes = self.start / stripe_bytes..self.end.div_ceil(stripe_bytes);
-        let group_count_used = if self.unwritten_bytes == 0 { 0 } else { group_count as usize };
+        let group_count_used = if self.is_written { 0 } else { group_count as usize };
         let first_group = layout.get_group(self.start, group_count).to_usize();
         let groups = (first_group..group_count as usize).chain(0..first_group);
         groups.zip(stripe_indexes).take(group_count_used).map(move |(group, stripe_index)| {
@@ -105,32 +82,9 @@ impl Piece {
             let count_bytes_below = |end: u64| {
                 end / cycle_bytes * stripe_bytes + (end % cycle_bytes).saturating_sub(offset).min(stripe_bytes)
             };
-            let bytes = count_bytes_below(self.end) - count_bytes_below(self.start);
-            (
-                group,
-                if self.is_untouched() { bytes } else { scale_bytes(bytes, self.unwritten_bytes, self.get_length()) },
-            )
+            (group, count_bytes_below(self.end) - count_bytes_below(self.start))
         })
     }
-}
-
-/// Returns `pieces` after a write of `bytes` distinct bytes within `range`.
-fn fill_pieces(pieces: &[Piece], range: &Range<u64>, mut bytes: u64, may_split: bool) -> Vec<Piece> {
-    let is_exact = bytes >= range.end - range.start;
-    let split_piece = |piece: &Piece| match may_split && piece.is_untouched() {
-        true => piece.split_around(range).to_vec(),
-        false => vec![*piece],
-    };
-    let mut pieces = Vec::from_iter(pieces.iter().flat_map(split_piece));
-    let count_fillable = |piece: &Piece| piece.count_overlap(range).min(piece.unwritten_bytes);
-    let mut fillable_bytes: u64 = pieces.iter().map(count_fillable).sum();
-    for piece in &mut pieces {
-        let limit = count_fillable(piece);
-        let filled_bytes = if is_exact { limit } else { scale_bytes(bytes, limit, fillable_bytes).min(limit) };
-        piece.unwritten_bytes -= filled_bytes;
-        (bytes, fillable_bytes) = (bytes.saturating_sub(filled_bytes), fillable_bytes - limit);
-    }
-    pieces
 }
 
 impl State {
@@ -151,7 +105,7 @@ impl State {
     }
 
     /// Returns the pieces that overlap `range` or are adjacent to it.
-    fn list_pieces(&self, data_id: DataId, range: &Range<u64>) -> StateResult<Vec<Piece>> {
+    pub(super) fn list_pieces(&self, data_id: DataId, range: &Range<u64>) -> StateResult<Vec<Piece>> {
         let (mut pieces, mut min_end) = (Vec::new(), range.start);
         loop {
             let keys = RowKind::AllocatedPiece.get_keys_within(data_id.0, min_end);
@@ -189,7 +143,7 @@ impl State {
         let update_total = |total: &mut u64, value| *total = if is_added { *total + value } else { *total - value };
         update_total(&mut self.header.allocations.piece_count, 1);
         update_total(&mut data.piece_count, 1);
-        update_total(&mut data.allocation.unwritten_bytes, piece.unwritten_bytes);
+        update_total(&mut data.allocation.unwritten_bytes, piece.count_unwritten_bytes());
         for (group, bytes) in piece.iter_group_bytes(layout, self.header.allocations.group_count) {
             update_total(&mut self.unwritten_group_bytes[group], bytes);
         }
@@ -200,7 +154,7 @@ impl State {
             false => self.rows.remove(key),
         }
         match is_added {
-            _ if piece.unwritten_bytes == 0 => {}
+            _ if piece.is_written => {}
             true => self.rows.put(index_key, &(layout, piece)),
             false => self.rows.remove(index_key),
         }
@@ -218,11 +172,11 @@ impl State {
             let stored_parts = stored_ranges.overlapping(&gap).map(|stored| Piece {
                 start: stored.start.max(gap.start),
                 end: stored.end.min(gap.end),
-                unwritten_bytes: 0,
+                is_written: true,
             });
             pieces.extend(stored_parts);
             let holes = stored_ranges.gaps(&gap);
-            pieces.extend(holes.map(|Range { start, end }| Piece { start, end, unwritten_bytes: end - start }));
+            pieces.extend(holes.map(|Range { start, end }| Piece { start, end, is_written: false }));
         }
         Ok(AllocationPlan { layout, pieces })
     }
@@ -263,7 +217,9 @@ impl State {
     ) -> StateResult<()> {
         self.check_writer(inode_id, session_id)?;
         let mut inode = self.get_inode(inode_id)?;
-        self.release_allocation(inode.get_data_mut()?, range)?;
+        let data = inode.get_data_mut()?;
+        data.has_shared_hole_punch |= self.open_files[&inode_id].has_other_session(session_id);
+        self.release_allocation(data, range)?;
         self.put_inode(inode_id, &inode);
         Ok(())
     }
@@ -277,24 +233,22 @@ impl State {
                 data.allocation.end_offset = data.allocation.end_offset.min(range.start);
             }
             self.replace_pieces(data, &old_pieces, parts.flat_map(|[before, _, after]| [before, after]).collect());
+            self.invalidate_stored_ranges(data)?;
         }
         Ok(())
     }
 
-    /// Releases the reserved space that saved writes now occupy.
-    pub(super) fn fill_allocation(&mut self, data: &mut FileData, written: WrittenRanges) -> StateResult<()> {
-        let writes = match written {
-            _ if data.allocation.unwritten_bytes == 0 || !is_safeguard_enabled(Safeguard::ReservationRelease) => vec![],
-            WrittenRanges::None => vec![],
-            WrittenRanges::Exact(ranges) => ranges.map(|(start, end)| (start..end, end.saturating_sub(start))).to_vec(),
-            WrittenRanges::Scattered { start_offset, end_offset, bytes } => vec![(start_offset..end_offset, bytes)],
-        };
-        for (range, bytes) in writes.into_iter().filter(|(range, _)| !range.is_empty()) {
-            let old_pieces = self.list_pieces(data.contents.layout.data_id, &range)?;
-            let new_pieces = fill_pieces(&old_pieces, &range, bytes, data.piece_count < MAX_SPLIT_PIECE_COUNT);
-            self.replace_pieces(data, &old_pieces, new_pieces);
+    /// Releases the reserved space of `range`, of which each byte is written. Returns false if the file has too many pieces.
+    pub(super) fn fill_allocation(&mut self, data: &mut FileData, range: Range<u64>) -> StateResult<bool> {
+        let old_pieces = self.list_pieces(data.contents.layout.data_id, &range)?;
+        let is_interior = |piece: &Piece| !piece.is_written && piece.start < range.start && range.end < piece.end;
+        if data.piece_count >= MAX_SPLIT_PIECE_COUNT && old_pieces.iter().any(is_interior) {
+            return Ok(false);
         }
-        Ok(())
+        let parts = old_pieces.iter().map(|piece| piece.split_around(&range));
+        let parts = parts.flat_map(|[before, within, after]| [before, Piece { is_written: true, ..within }, after]);
+        self.replace_pieces(data, &old_pieces, parts.collect());
+        Ok(true)
     }
 
     /// Returns an allocated range of `data_id` that contains `range`.

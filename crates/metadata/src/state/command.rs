@@ -91,6 +91,8 @@ pub enum Change {
     },
     /// Inodes that were read, and the times of those reads.
     RecordAccesses(Vec<(InodeId, Timestamp)>),
+    /// Reserved ranges in which the storage servers have data.
+    FillAllocation(Box<super::StoredRanges>),
 }
 
 /// The leader's options that affect the results of changes.

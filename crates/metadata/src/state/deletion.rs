@@ -24,6 +24,7 @@ impl State {
             has_excess_bytes: false,
             allocation: Default::default(),
             piece_count: 0,
+            has_shared_hole_punch: false,
         }
     }
 

@@ -55,6 +55,9 @@ pub struct FileData {
     /// Number of the rows of the allocated ranges.
     #[serde(with = "epochfs_types::since_v4")]
     pub piece_count: u64,
+    /// Whether a hole was punched while another session had the file open. That session's commit can name the hole.
+    #[serde(with = "epochfs_types::since_v4")]
+    pub has_shared_hole_punch: bool,
 }
 
 impl Inode {

@@ -40,6 +40,8 @@ pub enum RowKind {
     AllocatedPiece = 16,
     /// Data ID, end offset: the `Layout` and the `Piece`, if it has unwritten bytes. A member loads only these.
     UnwrittenPiece = 17,
+    /// Data ID, 0: `UnreportedWrites`.
+    UnreportedWrites = 18,
     /// Page ID, 0: the `AdjustedPath` values.
     RestoreReport = 20,
 }

@@ -33,6 +33,7 @@ mod sessions;
 mod size;
 #[cfg(test)]
 mod tests;
+mod unreported_writes;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -56,6 +57,7 @@ use serde::{Deserialize, Serialize};
 use sessions::Session;
 pub use sessions::SessionPhase;
 pub use size::{SavedSize, SizeReport, SizeSource};
+pub use unreported_writes::{StoredRanges, UnreportedWrites};
 
 use crate::rows::Rows;
 
@@ -231,6 +233,7 @@ impl State {
             Change::AdjustRestoredFiles(files) => self.adjust_restored_files(&files)?,
             Change::ReleaseUnreferencedData => self.release_unreferenced_data(),
             Change::RecordAccesses(accesses) => self.record_accesses(&accesses)?,
+            Change::FillAllocation(stored) => self.apply_stored_ranges(*stored)?,
             Change::RetireDataIds => self.header.last_retired_id = self.header.last_id,
             Change::CommitEndOffset { inode_id, end_offset } => self.commit_end_offset(inode_id, end_offset)?,
             Change::SetUsedSize { inode_id, contents, used_size } => self.set_used_size(inode_id, contents, used_size),

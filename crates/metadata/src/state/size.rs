@@ -186,7 +186,7 @@ impl State {
         self.update_status(inode_id, |status| merge_commit(&mut inode, status, &commit));
         let data = inode.get_data_mut()?;
         if data.contents == commit.contents {
-            self.fill_allocation(data, commit.written_ranges)?;
+            self.commit_written_ranges(inode_id, data, commit.written_ranges)?;
         }
         self.put_inode(inode_id, &inode);
         self.header.minimum_epoch = self.header.minimum_epoch.max(commit.epoch);

@@ -51,23 +51,13 @@ pub struct Allocation {
     pub unwritten_bytes: u64,
 }
 
-/// The offsets of a client's writes since its previous commit. They release the file's reserved space.
+/// The offsets of a client's writes since its previous commit, as start and end offsets. They release reserved space.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub enum WrittenRanges {
-    /// There are none.
-    #[default]
-    None,
-    /// The start and end offsets. Unused elements are empty.
-    Exact([(u64, u64); EXACT_RANGE_COUNT]),
-    /// More ranges than `Exact` can hold.
-    Scattered {
-        /// Offset of the first written byte.
-        start_offset: u64,
-        /// Offset after the last written byte.
-        end_offset: u64,
-        /// The written bytes in between, without repeated writes as far as the client knows them.
-        bytes: u64,
-    },
+pub struct WrittenRanges {
+    /// Ranges of which each byte is written. Unused elements are empty.
+    pub exact_ranges: [(u64, u64); EXACT_RANGE_COUNT],
+    /// Contains all other writes. The leader asks the storage servers which of its bytes they store.
+    pub remaining_span: Option<(u64, u64)>,
 }
 
 impl Attributes {

@@ -95,3 +95,40 @@ pub(super) async fn allocations_in_a_full_pool(injector: Arc<Injector>) {
     }
     remove_file(cluster, "/filler").await;
 }
+
+/// Saves one write for each of `chunk_indexes` with one commit, and returns the file's reserved chunks after a delay.
+async fn save_chunks(cluster: &Cluster, chunk_indexes: Vec<u64>) -> u64 {
+    run_without_error(&cluster.draw_node(&[NodeKind::Client]), |client| async move {
+        let file = client.open_path("/reserved", OpenOptions::CREATE).await?;
+        for index in chunk_indexes {
+            file.write(index * CHUNK_BYTES, vec![1; CHUNK_BYTES as usize].into()).await?;
+        }
+        let inode_id = file.get_inode();
+        file.close().await?;
+        sleep(REPORT_TIME).await;
+        Ok(client.get_attributes(inode_id).await?.allocation.unwritten_bytes.div_ceil(CHUNK_BYTES))
+    })
+    .await
+}
+
+/// Commits cover many separate ranges of a reserved file, first as new data and then as overwrites.
+pub(super) async fn scattered_overwrites_of_an_allocation(injector: Arc<Injector>) {
+    let cluster = &injector.cluster;
+    sleep(REPORT_TIME).await;
+    let chunk_count = count_available_chunks(cluster, 100).await / 2;
+    assert!(allocate_file(cluster, "/reserved".into(), chunk_count).await);
+    let chunk_indexes = Vec::from_iter((0..chunk_count).step_by(3));
+    let expected_count = chunk_count - chunk_indexes.len() as u64;
+    for _ in 0..3 {
+        let reserved_count = save_chunks(cluster, chunk_indexes.clone()).await;
+        assert!(
+            reserved_count >= expected_count,
+            "unwritten bytes have lost their reservation: {reserved_count} chunks"
+        );
+        assert_eq!(reserved_count, expected_count, "written space is still reserved");
+    }
+    assert!(!write_file(cluster, "/filler".into(), u64::MAX).await);
+    let remaining_indexes = (0..chunk_count).filter(|index| index % 3 != 0).collect();
+    assert_eq!(save_chunks(cluster, remaining_indexes).await, 0, "written space is still reserved");
+    remove_file(cluster, "/filler").await;
+}

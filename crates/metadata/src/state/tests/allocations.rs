@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use epochfs_types::DataId;
 use proptest::prelude::*;
 
 use super::*;
@@ -40,6 +41,30 @@ fn commit_writes(fixture: &mut Fixture, handle: TestHandle, written_ranges: Writ
     fixture.mutate(handle.session_id, Operation::Commit { inode_id: handle.inode_id, commit }).unwrap();
 }
 
+fn build_exact_ranges(range: Range<u64>) -> WrittenRanges {
+    WrittenRanges { exact_ranges: [(range.start, range.end), (0, 0), (0, 0)], remaining_span: None }
+}
+
+fn commit_span(fixture: &mut Fixture, handle: TestHandle, span: Range<u64>) -> UnreportedWrites {
+    commit_writes(
+        fixture,
+        handle,
+        WrittenRanges { remaining_span: Some((span.start, span.end)), ..Default::default() },
+    );
+    list_unreported_writes(fixture)[0]
+}
+
+fn list_unreported_writes(fixture: &Fixture) -> Vec<UnreportedWrites> {
+    fixture.state.list_unreported_writes(DataId(0), usize::MAX).unwrap()
+}
+
+/// Applies the result of a query, and returns the file's reserved bytes.
+fn apply_stored_range(fixture: &mut Fixture, writes: UnreportedWrites, range: Range<u64>) -> u64 {
+    let stored = StoredRanges { writes, ranges: vec![range], is_last_part: true };
+    fixture.apply(Change::FillAllocation(stored.into())).unwrap();
+    fixture.get_attributes(writes.inode_id).allocation.unwritten_bytes
+}
+
 /// Returns the bytes by group, which a restarted member must derive too.
 fn get_group_bytes(fixture: &Fixture) -> Option<Vec<u64>> {
     let restarted = State::load(load_rows(&fixture.database)).unwrap();
@@ -67,7 +92,7 @@ proptest! {
                     replace_units(Unit::Unallocated, Unit::Reserved);
                 }
                 2 | 3 => {
-                    commit_writes(&mut fixture, handle, WrittenRanges::Exact([(range.start, range.end), (0, 0), (0, 0)]));
+                    commit_writes(&mut fixture, handle, build_exact_ranges(range));
                     replace_units(Unit::Reserved, Unit::Written);
                 }
                 _ => {
@@ -89,24 +114,45 @@ proptest! {
 }
 
 #[test]
-fn interleaved_writers_release_exactly_their_part_of_the_file() {
-    const RECORD_BYTES: u64 = 47_008;
-    const RANK_COUNT: u64 = 7;
-    const BYTES_PER_RANK: u64 = 100 * RECORD_BYTES;
+fn span_releases_only_the_stored_ranges() {
     let mut fixture = Fixture::new();
     let handle = open_new_file(&mut fixture);
-    allocate_range(&mut fixture, handle, 0..2 * RANK_COUNT * BYTES_PER_RANK, u64::MAX).unwrap();
-    for (index, rank) in (1..).zip([3, 0, 6, 1, 5, 2, 4]) {
-        let start_offset = rank * RECORD_BYTES;
-        let end_offset = start_offset + (99 * RANK_COUNT + 1) * RECORD_BYTES;
-        commit_writes(
-            &mut fixture,
-            handle,
-            WrittenRanges::Scattered { start_offset, end_offset, bytes: BYTES_PER_RANK },
-        );
-        let unwritten_bytes = fixture.get_attributes(handle.inode_id).allocation.unwritten_bytes;
-        assert_eq!(unwritten_bytes, (2 * RANK_COUNT - index) * BYTES_PER_RANK);
-    }
+    allocate_range(&mut fixture, handle, 0..1000, u64::MAX).unwrap();
+    let first_writes = commit_span(&mut fixture, handle, 100..500);
+    assert_eq!(fixture.get_attributes(handle.inode_id).allocation.unwritten_bytes, 1000);
+    let second_writes = commit_span(&mut fixture, handle, 300..900);
+    assert_eq!(apply_stored_range(&mut fixture, first_writes, 100..200), 900);
+    // The first query can have missed the second commit's writes.
+    assert_eq!(list_unreported_writes(&fixture), [second_writes]);
+    assert_eq!(
+        fixture.state.list_reserved_ranges(&second_writes).unwrap().unwrap().as_slice(),
+        std::slice::from_ref(&(200..900))
+    );
+    assert_eq!(apply_stored_range(&mut fixture, second_writes, 150..400), 700);
+    assert_eq!(list_unreported_writes(&fixture), []);
+    commit_span(&mut fixture, handle, 0..1000);
+    fixture.close_file(handle, None);
+    fixture.mutate(handle.session_id, Operation::Unlink(build_entry(InodeId::ROOT, "file"), None)).unwrap();
+    assert_eq!(list_unreported_writes(&fixture), []);
+}
+
+#[test]
+fn writes_before_a_hole_punch_do_not_release_its_new_reservation() {
+    let mut fixture = Fixture::new();
+    let handle = open_new_file(&mut fixture);
+    allocate_range(&mut fixture, handle, 0..1000, u64::MAX).unwrap();
+    let reserve_again = |fixture: &mut Fixture, handle: TestHandle| {
+        fixture.mutate(handle.session_id, Operation::Deallocate { inode_id: handle.inode_id, range: 0..100 }).unwrap();
+        allocate_range(fixture, handle, 0..100, u64::MAX).unwrap();
+    };
+    let writes = commit_span(&mut fixture, handle, 0..100);
+    reserve_again(&mut fixture, handle);
+    assert_eq!(apply_stored_range(&mut fixture, writes, 0..100), 1000);
+    let other_handle = fixture.open_in_new_session("file", Access::Write);
+    reserve_again(&mut fixture, handle);
+    commit_writes(&mut fixture, other_handle, build_exact_ranges(0..200));
+    let writes = list_unreported_writes(&fixture)[0];
+    assert_eq!(apply_stored_range(&mut fixture, writes, 100..200), 900);
 }
 
 #[test]

@@ -189,7 +189,7 @@ impl Fixture {
             end_offset,
             written_bytes: end_offset,
             freed_bytes: 0,
-            written_ranges: WrittenRanges::None,
+            written_ranges: WrittenRanges::default(),
             modification_time,
             epoch: Epoch(1),
             deferred_changes: None,
