@@ -17,6 +17,7 @@ use parking_lot::Mutex;
 use rangemap::RangeSet;
 use tokio::sync::{Notify, oneshot};
 
+use super::unreported_writes::ReleasePasses;
 use super::{Leader, RequestError, RequestResult};
 use crate::state::{AllocationPlan, split_failure};
 
@@ -42,6 +43,7 @@ pub struct Allocations {
     grants: Mutex<Grants>,
     /// Notified after a new request, and after the end of a grant for which a request may wait.
     changed: Notify,
+    pub(super) release_passes: ReleasePasses,
 }
 
 #[derive(Default)]
@@ -136,6 +138,18 @@ struct Rounds {
 impl Leader {
     /// Returns once the servers withhold the space of `request`, or `None` if it does not fit.
     pub(super) async fn request_grant(&self, request: Allocate) -> RequestResult<Option<Grant>> {
+        // Saved writes may still count as reserved.
+        let unreported_writes = self.read_state(|state| state.list_unreported_writes(DataId(0), 1))?;
+        if !unreported_writes.is_empty() {
+            if let Some(grant) = self.join_round(request.clone()).await? {
+                return Ok(Some(grant));
+            }
+            self.allocations.release_passes.wait_for_new_pass().await;
+        }
+        self.join_round(request).await
+    }
+
+    async fn join_round(&self, request: Allocate) -> RequestResult<Option<Grant>> {
         let (sender, receiver) = oneshot::channel();
         self.allocations.requests.lock().push((request, sender));
         self.allocations.changed.notify_one();

@@ -9,6 +9,7 @@ use epochfs_runtime::record_coverage;
 use epochfs_types::DataId;
 use futures::future::try_join_all;
 use rangemap::RangeSet;
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
 use super::{Leader, RequestResult};
@@ -24,6 +25,18 @@ const MAX_CHANGE_RANGE_COUNT: usize = 1024;
 /// While only some of a checkpoint's interleaved writers have finished, it has millions of them.
 const MAX_INTERIOR_RANGE_COUNT: usize = 1 << 14;
 
+/// Counts the finished passes over the files.
+#[derive(Default)]
+pub struct ReleasePasses(watch::Sender<u64>);
+
+impl ReleasePasses {
+    /// Waits for the end of a pass that starts after this call.
+    pub async fn wait_for_new_pass(&self) {
+        let expected_count = *self.0.borrow() + 2;
+        self.0.subscribe().wait_for(|count| *count >= expected_count).await.expect("self is the sender");
+    }
+}
+
 impl Leader {
     pub(super) async fn resolve_unreported_writes(&self) -> RequestResult<()> {
         loop {
@@ -35,6 +48,7 @@ impl Leader {
                 first_data_id = DataId(last_file.layout.data_id.0 + 1);
                 try_join_all(files.into_iter().map(|writes| self.release_stored_ranges(writes))).await?;
             }
+            self.allocations.release_passes.0.send_modify(|count| *count += 1);
             sleep(PASS_INTERVAL.max(start_time.elapsed())).await;
         }
     }
