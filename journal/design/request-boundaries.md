@@ -32,19 +32,26 @@ one leaves whole blocks. The price is a second request for an aligned 1 MiB call
 | Copy the whole call from the caller's memory | Replaced. It needs ptrace access, a guess which call a request belongs to, and a second mechanism for other callers |
 | Keep the partial block until the next request | Replaced. The kernel counts those bytes, but the next request may never come, or fail unreported |
 | Keep it only if the registers show a longer call | Not built. It needs no lock, and a killed call would leave whole blocks. But it still needs the option below for other callers and for `O_DSYNC`, and a call that `RLIMIT_FSIZE` or an unreadable page ends would become visible late |
-| **Write it at once, and keep all other calls out of the block** | Chosen. No byte is outside the client library, so no other code knows about split calls |
+| **Write it at once, and keep all other calls out of the block** | Chosen where the caller's memory cannot be read. No byte is outside the client library, so no other code knows about split calls |
 
 A request writes the rest of the protected block, releases it, writes its whole blocks, and only then protects its last one. A
 holder therefore never waits for another mount. A call barrier ends the protection of a call that has no further request. It
-runs only if a read or a recall waits, or at once for a lock on the servers, whose waiters are invisible.
+runs only if a read or a recall waits, or at once for a lock on the servers before feature version 4.
 
-A server's lock ends early at a change of its group. The first version then refused the next request, because a reader may have
-seen the block's first part. That gave 1 short count in 608 calls of 5 MB while servers were added, and the program's write
-of the rest mixed the block anyway. A request that is known to continue its call now writes the whole block again. Others are
-still refused, because a wrong guess would restore old data.
+That was the only mechanism at first, with a lock on the servers for a file that also has readers. Such a lock ends at a change of
+its group, so a reader saw the block's first part. Refusing the next request gave 1 short count in 608 calls of 5 MB while servers
+were added, and writing the whole block again repaired only the final state. Two changes removed the lock:
 
-Two behaviours are weaker than with the copy. A killed call of several requests at an unaligned offset can end inside a block.
-An error of a later request gives a short count, and only the next write returns it.
+| Option | Outcome |
+|---|---|
+| Pass the locks on to a new configuration | Not built. A lock still needs a timeout, because servers cannot recall it |
+| Keep the partial block under the lock | Not built. If the lock ends after the call's last request, a returned write is invisible |
+| **Read the rest of the block from the caller's memory** | Chosen for inspected calls. It copies under 64 KiB per request, needs no round trip, and a killed call leaves whole blocks. The copy ends at `RLIMIT_FSIZE`, and is used only if the request's last 256 bytes equal the memory before it |
+| **Take the exclusive lease instead of the lock** | Chosen for all other calls. It costs a handover, and waits for paused mounts |
+
+An error of a later request gives a short count, and only the next write returns it. `fuse_direct_io` returns the sum of the
+answered requests if that is not 0, so only writing the whole call in its first request avoids that. That cost 7 to 9% of the rate
+and a third more CPU time ([write-calls.md](../write-calls.md)), and a local file system returns a short count in a full disk too.
 
 ## When the caller is inspected
 

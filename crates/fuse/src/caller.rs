@@ -1,7 +1,7 @@
 //! Inspection, through `/proc`, of the thread that waits for a FUSE reply.
 //!
 //! FUSE requests do not say which system call caused them. Each function here returns `None` or nothing if the caller
-//! cannot be inspected, and its user must be right without the answer. None copies the data of a write.
+//! cannot be inspected, and its user must be right without the answer.
 
 pub mod data_call;
 mod descriptor_info;
@@ -303,6 +303,15 @@ pub fn read_write_call_count(thread_id: u32) -> Option<u64> {
     text.lines().find_map(|line| line.strip_prefix("syscw: "))?.parse().ok()
 }
 
+/// Returns the `RLIMIT_FSIZE` of `thread_id`. Unlike `prlimit`, it needs no privilege for another user's process.
+pub fn read_file_size_limit(thread_id: u32) -> Option<u64> {
+    let text = std::fs::read_to_string(find_thread_path(thread_id, "limits")?).ok()?;
+    match text.lines().find_map(|line| line.strip_prefix("Max file size"))?.split_ascii_whitespace().next()? {
+        "unlimited" => Some(u64::MAX),
+        limit => limit.parse().ok(),
+    }
+}
+
 fn read_syscall_file(file: &File) -> Option<ThreadState> {
     let mut buffer = [0; 256];
     let length = file.read_at(&mut buffer, 0).ok()?;
@@ -342,9 +351,13 @@ fn read_string(thread_id: u32, address: u64) -> Option<Vec<u8>> {
 }
 
 pub fn read_memory(thread_id: u32, address: u64, buffer: &mut [u8]) -> Option<()> {
-    let source = RemoteIoVec { base: address as usize, len: buffer.len() };
-    let result = process_vm_readv(Pid::from_raw(thread_id as i32), &mut [IoSliceMut::new(buffer)], &[source]);
-    (result.unwrap_or(0) == source.len).then_some(())
+    read_buffers(thread_id, &[RemoteIoVec { base: address as usize, len: buffer.len() }], buffer)
+}
+
+/// Fills `buffer` from `sources` in the memory of `thread_id`.
+fn read_buffers(thread_id: u32, sources: &[RemoteIoVec], buffer: &mut [u8]) -> Option<()> {
+    let result = process_vm_readv(Pid::from_raw(thread_id as i32), &mut [IoSliceMut::new(buffer)], sources);
+    (result.unwrap_or(0) == buffer.len()).then_some(())
 }
 
 #[cfg(test)]

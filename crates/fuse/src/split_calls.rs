@@ -1,11 +1,12 @@
 //! Protects the block in which a request of a write call ends, until the call continues or has ended.
 //!
-//! Each request is applied before its reply. The kernel holds the inode lock exclusively throughout a write call, so an
-//! inode has at most one unfinished call, and any other request under that lock proves that it has ended.
+//! That is needed only if the caller's memory cannot complete the block. Each request is applied before its reply.
+//! The kernel holds the inode lock exclusively throughout a write call, so an inode has at most one unfinished call, and
+//! any other request under that lock proves that it has ended.
 //!
 //! Invariant: no read or write call on any mount takes effect between two parts that one call writes to a block, or
-//! between two parts of an append. If the protection has to end first, the next request writes the whole block again.
-//! Unless it is known to belong to the same call, it is refused instead, which gives a short count.
+//! between two parts of an append. If the protection has to end first, the next filling of a pipe writes the whole
+//! block again. Any other request is refused, which gives a short count.
 
 mod block_locks;
 
@@ -14,7 +15,6 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Once};
 use std::time::Duration;
 
-use bytes::Bytes;
 use epochfs_client::LeaseGuard;
 use epochfs_client::metadata::Lease;
 use epochfs_runtime::{Task, spawn_owned};
@@ -125,13 +125,12 @@ pub struct UnfinishedCall {
     /// The number of the thread's earlier write calls, if this one releases the inode lock between fillings of a pipe.
     pub call_index: Option<u64>,
     pub block: BlockState,
-    /// The bytes that the last request has written to that block, if it has started the block.
-    pub block_prefix: Option<Bytes>,
 }
 
 /// The state of the block in which a call's last request has ended.
 pub enum BlockState {
-    Complete,
+    /// It has all of the call's bytes. They are written up to this offset, which can lie beyond the request.
+    WrittenUpTo(u64),
     Protected(Protection),
     /// Other calls may have seen or replaced its first part.
     Exposed,

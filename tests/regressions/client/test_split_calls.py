@@ -5,15 +5,18 @@ With CONTROL=1 each call is one request.
 
 import ctypes
 import errno
+import functools
 import mmap
 import os
+import random
+import resource
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from harness.cluster import spawned_processes, start_cluster
-from harness.environment import IS_CONTROL, KIB
+from harness.cluster import list_names, spawned_processes, start_cluster, start_nodes, stop_nodes
+from harness.environment import IS_CONTROL, KIB, STATE_DIRECTORY
 from harness.files import read_file, write_file
 from harness.operations import mount_with_options
 from harness.processes import start_forked_call, start_process, wait_for_forked_call, wait_until
@@ -152,16 +155,17 @@ def test_unaligned_records_of_two_writers_keep_their_bytes(page_count, is_inspec
 
 
 @with_each_limit
-def test_stalled_call_writes_its_split_block_again(page_count):
-    """The buffer of the second request is a mapping of a stopped mount, so the protection of the block expires."""
+def test_stalled_call_shows_only_whole_blocks(page_count):
+    """The buffer of the second request is a mapping of a stopped mount."""
     mount_points, request_bytes = start_mounts(page_count, True)
     length, source_mount_point = 3 * request_bytes + 1000, mount_with_options("source-mount")
     write_file(f"{mount_points[0]}/source", b"s" * length)
     write_file(f"{mount_points[0]}/file", bytes(2 * length))
     writer, other = (os.open(f"{mount_point}/file", os.O_RDWR) for mount_point in mount_points)
+    assert os.pread(other, 1, 0) == b"\0"
     buffer = mmap.mmap(os.open(f"{source_mount_point}/source", os.O_RDONLY), length, prot=mmap.PROT_READ)
     buffer.madvise(mmap.MADV_RANDOM)
-    assert buffer[:request_bytes].count(b"s") == request_bytes
+    assert buffer[: request_bytes + BLOCK_BYTES].count(b"s") == request_bytes + BLOCK_BYTES
     source_pid = spawned_processes["source-mount"].pid
     os.kill(source_pid, signal.SIGCONT if IS_CONTROL else signal.SIGSTOP)
 
@@ -171,7 +175,63 @@ def test_stalled_call_writes_its_split_block_again(page_count):
     # The stalled page fault holds its process's address space lock.
     call = start_forked_call(write_buffer)
     wait_until(lambda: os.pread(other, 1, request_bytes) == b"s", 60, "the first request")
+    assert os.pread(other, BLOCK_BYTES, request_bytes) == b"s" * BLOCK_BYTES
     os.pwrite(other, b"o" * BLOCK_BYTES, request_bytes)
     os.kill(source_pid, signal.SIGCONT)
     assert wait_for_forked_call(call, 60) == "ok"
-    assert not list_mixed_blocks(os.pread(other, BLOCK_BYTES, request_bytes))
+    assert os.pread(other, 2 * BLOCK_BYTES, request_bytes) == b"o" * BLOCK_BYTES + b"s" * BLOCK_BYTES
+
+
+@with_each_caller
+def test_split_block_stays_whole_while_servers_restart(is_inspected):
+    """Each restart changes the configuration of all groups, which ends the locks on the servers."""
+    mount_points, request_bytes = start_mounts(256, is_inspected)
+
+    def check_until_stopped():
+        while not os.path.exists(STATE_DIRECTORY / "stop"):
+            check_split_block(mount_points, request_bytes, 0, 1)
+
+    # A restarted server must not inherit a descriptor with unsaved writes.
+    checks = start_forked_call(check_until_stopped)
+    for name in list_names("storage"):
+        write_file(f"{mount_points[1]}/{name}", bytes(4 * request_bytes))
+        stop_nodes([name], signal.SIGTERM)
+        start_nodes([name])
+    (STATE_DIRECTORY / "stop").touch()
+    assert wait_for_forked_call(checks, 120) == "ok"
+
+
+@with_each_limit
+def test_call_that_ends_after_a_full_request_writes_no_further_byte(page_count):
+    """`RLIMIT_FSIZE` or an unreadable page ends the call at the end of its first request, or shortly after it."""
+    mount_points, request_bytes = start_mounts(page_count, True)
+    buffer = mmap.mmap(-1, 2 * request_bytes)
+    buffer.write(b"w" * len(buffer))
+
+    def write_with_limit(path, length):
+        signal.signal(signal.SIGXFSZ, signal.SIG_IGN)
+        resource.setrlimit(resource.RLIMIT_FSIZE, (100 + length, 100 + length))
+        assert os.pwrite(os.open(path, os.O_WRONLY), buffer, 100) == length
+
+    def write_with_unreadable_page(path, length):
+        address = ctypes.addressof(ctypes.c_char.from_buffer(buffer)) + length
+        assert ctypes.CDLL(None).mprotect(ctypes.c_void_p(address), ctypes.c_size_t(mmap.PAGESIZE), 0) == 0
+        assert os.pwrite(os.open(path, os.O_WRONLY), buffer, 100) == length
+
+    for write in write_with_limit, write_with_unreadable_page:
+        for length in request_bytes, request_bytes + mmap.PAGESIZE:
+            write_file(path := f"{mount_points[0]}/{write.__name__}-{length}", b"")
+            assert wait_for_forked_call(start_forked_call(functools.partial(write, path, length)), 60) == "ok"
+            assert read_file(f"{mount_points[1]}/{write.__name__}-{length}") == bytes(100) + b"w" * length
+
+
+@with_each_limit
+def test_unaligned_calls_of_each_kind_write_their_own_bytes(page_count):
+    mount_points, request_bytes = start_mounts(page_count, True)
+    data = random.Random(1).randbytes(2 * request_bytes + 1000)
+    segments = [data[offset : offset + len(data) // 1000] for offset in range(0, len(data), len(data) // 1000)]
+    descriptor = os.open(f"{mount_points[0]}/file", os.O_WRONLY | os.O_CREAT)
+    counts = [os.write(descriptor, b"x"), os.write(descriptor, data), os.write(descriptor, data)]
+    counts += [os.writev(descriptor, segments), os.pwritev(descriptor, segments, 1 + 3 * len(data))]
+    assert counts == [1] + [len(data)] * 4
+    assert read_file(f"{mount_points[1]}/file") == b"x" + data * 4

@@ -213,7 +213,8 @@ impl Inode {
         let end_offset = offset + get_total_length(chunks);
         let _lease_guard = self.lock_lease_shared(LeaseDemand::UnclaimedWrite).await?;
         let buffering_guard = run_until_withdrawn(self.buffering_lock.write()).await?;
-        let counts_holes = self.get_lease() == Lease::Exclusive || self.may_be_outdated_size(offset);
+        let counts_holes = self.state.lock().is_unshared;
+        let counts_holes = counts_holes || self.may_be_outdated_size(offset);
         if counts_holes && offset < self.resolve_size().await?.1 {
             return Ok(offset);
         }
@@ -222,7 +223,10 @@ impl Inode {
             self.record_pattern(offset..end_offset, pattern, known_error_count);
         self.check_hole(offset, known_error_count).await?;
         if self.get_lease() == Lease::Exclusive {
-            return self.write_buffered(offset, chunks, previous_end_offset).await.map(|()| end_offset);
+            if offset >= self.get_known_size().1 {
+                return self.write_buffered(offset, chunks, previous_end_offset).await.map(|()| end_offset);
+            }
+            return self.fill_stored_hole(pieces, offset, chunks).await;
         }
         drop(buffering_guard);
         self.publish_shared_writes().await;
@@ -240,6 +244,27 @@ impl Inode {
             }
         }
         Ok(end_offset)
+    }
+
+    /// Like [`Self::write_into_hole`] below the size, under the exclusive lease. `buffering_lock` must be held.
+    async fn fill_stored_hole(
+        self: &Arc<Self>,
+        pieces: Vec<Range<u64>>,
+        offset: u64,
+        chunks: &[Bytes],
+    ) -> Result<u64, Error> {
+        // Only the servers know the holes, and cached reads see an unbuffered write only when it is saved.
+        self.save_writes().await;
+        let options = WriteOptions { preserved_size: Some(u64::MAX), ..Default::default() };
+        for piece in pieces {
+            let result = self.write_unbuffered(vec![piece.clone()], offset, chunks, None, options).await;
+            self.save_writes().await;
+            match result {
+                Err(Error::Data(DataError::Occupied(_))) => return Ok(piece.start),
+                result => result?,
+            }
+        }
+        Ok(offset + get_total_length(chunks))
     }
 
     /// If `offset` can be a watched size that includes other clients' unsaved writes, returns the predecessors of an

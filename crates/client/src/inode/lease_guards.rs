@@ -176,7 +176,10 @@ impl Inode {
 
     /// Returns a guard during which no other client reads or writes `range`, which lies within one stripe.
     pub async fn hold_range(self: &Arc<Self>, range: Range<u64>, may_claim: bool) -> Result<LeaseGuard, Error> {
-        let mut demand = if may_claim { LeaseDemand::Write } else { LeaseDemand::UnclaimedWrite };
+        // A lock on the servers ends with a change of their group, so it serves only where leases cannot move.
+        let unclaimed_demand =
+            if self.has_lease_demands() { LeaseDemand::Exclusive } else { LeaseDemand::UnclaimedWrite };
+        let mut demand = if may_claim { LeaseDemand::Write } else { unclaimed_demand };
         loop {
             let guard = self.hold_lease(demand).await?;
             match guard.get_lease() {
@@ -185,13 +188,13 @@ impl Inode {
                 Lease::Range => {
                     drop(guard);
                     if !self.claim_ranges(RangePattern::from_range(range.clone()), range.end).await? {
-                        demand = LeaseDemand::UnclaimedWrite;
+                        demand = unclaimed_demand;
                     }
                 }
+                _ if self.has_lease_demands() => demand = LeaseDemand::Exclusive,
                 _ if self.has_range_locks() => {
                     return Ok(guard.add_lock(GuardedLock::Range(self.lock_piece(self.get_layout(), range).await?)));
                 }
-                _ if self.has_lease_demands() => demand = LeaseDemand::Exclusive,
                 _ => return Ok(guard),
             }
         }

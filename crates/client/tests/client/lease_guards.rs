@@ -92,7 +92,7 @@ fn close_ends_a_waiting_demand_and_recalls_the_own_guard() {
 fn writes_within_a_held_range_take_effect_together() {
     run_with_cluster(async |cluster| {
         let files = open_on_new_clients(cluster, 2).await;
-        // The first round uses a claim, and the later ones a lock on the servers.
+        // The first round uses a claim, and the later ones the exclusive lease.
         for byte in 1..4 {
             let guard = files[0].hold_range(0..2, true).await.unwrap();
             files[0].write(0, vec![byte].into()).await.unwrap();

@@ -7,7 +7,7 @@ use epochfs_client::metadata::InodeId;
 use nix::sys::uio::RemoteIoVec;
 
 use crate::caller::descriptor_info::find_descriptor;
-use crate::caller::{SystemCall, read_memory};
+use crate::caller::{SystemCall, read_buffers, read_memory};
 use crate::request_limit::{MAX_SEGMENT_COUNT, RequestLimit};
 
 /// `IOCB_CMD_PREAD` and `IOCB_CMD_PWRITE`, by [`Direction`].
@@ -76,7 +76,7 @@ fn compute_max_call_bytes(page_size_bytes: u64) -> u64 {
 }
 
 /// A call of the `read` or `write` family, or one operation of an `io_submit`.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct DataCall {
     thread_id: u32,
     descriptor: i32,
@@ -159,23 +159,23 @@ impl DataCall {
             && limit.may_split(length, self.segments.len() as u64)
     }
 
-    /// Returns whether a request at `offset` belongs to the same call as an adjacent, full one with these arguments.
-    pub fn follows_own_request(&self, offset: u64, limit: RequestLimit) -> bool {
-        // Without an offset, an equal call can follow one whose last request was full.
-        let has_short_end = self.segments.len() == 1 && !self.get_byte_count().is_multiple_of(limit.max_bytes);
-        self.start_offset.map_or(has_short_end, |start_offset| start_offset < offset)
-    }
-
     pub fn get_first_request_length(&self, limit: RequestLimit) -> u64 {
         limit.get_first_request_length(self.segments.iter().map(|segment| (segment.address, segment.length)))
     }
 
-    /// Returns the index of the file offset `offset` in the bytes of a read, if the call reads `inode_id`.
+    /// Returns the index of the file offset `offset` in the bytes of the call, if that uses `inode_id` and is no append.
     pub fn find_index(&self, inode_id: InodeId, offset: u64) -> Option<u64> {
         // The kernel advances the descriptor's offset only at the end of the call.
         let descriptor_offset = find_descriptor(self.thread_id, self.descriptor, inode_id)?.offset;
         let start_offset = self.start_offset.unwrap_or(descriptor_offset);
         self.covers_offset(start_offset, offset).then(|| offset - start_offset)
+    }
+
+    /// Returns at most `max_length` of the call's bytes from `start_index` on, or `None` if any is unreadable.
+    pub fn read_bytes(&self, start_index: u64, max_length: usize) -> Option<Vec<u8>> {
+        let length = max_length.min(self.get_byte_count().saturating_sub(start_index) as usize);
+        let mut bytes = vec![0; length];
+        read_buffers(self.thread_id, &self.list_buffers(start_index, length), &mut bytes).map(|()| bytes)
     }
 
     /// Returns the memory of at most `max_length` of the call's bytes, from `start_index` on.
@@ -225,13 +225,16 @@ fn list_submitted_operations(
             }
             _ => continue,
         };
-        let call = DataCall {
+        let mut call = DataCall {
             thread_id,
             descriptor: (opcode_and_descriptor >> 32) as i32,
             segments,
             flags: (key_and_flags >> 32) as i32,
-            start_offset: (operation_count > 1 || direction == Direction::Read).then_some(start_offset),
+            start_offset: Some(start_offset),
         };
+        if operation_count == 1 && direction == Direction::Write && call.is_append(has_append_flag) {
+            call.start_offset = None;
+        }
         if call.covers_offset(start_offset, offset) || call.is_append(has_append_flag) {
             candidates.push(call);
         }

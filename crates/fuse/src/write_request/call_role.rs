@@ -5,7 +5,7 @@ use epochfs_client::metadata::Lease;
 use epochfs_types::BLOCK_SIZE_BYTES;
 
 use super::CallRequest;
-use crate::caller::data_call::Direction;
+use crate::caller::data_call::{DataCall, Direction};
 use crate::caller::{SystemCall, read_write_call_count};
 use crate::split_calls::{UnfinishedCall, WritePosition};
 
@@ -15,13 +15,13 @@ const PIPE_PAGE_COUNT: u64 = 16;
 pub(super) struct CallRole {
     /// `None` if the caller was not inspected, or cannot be.
     pub system_call: Option<SystemCall>,
+    /// The arguments of `system_call`, if it has caused the request.
+    pub call: Option<DataCall>,
     /// Whether `is_append` is certain. FUSE passes on neither `RWF_APPEND` nor `RWF_NOAPPEND`.
     pub is_known: bool,
     pub is_append: bool,
     /// Whether the call can have another request that concerns the same block or append, or whose error is dropped.
     pub may_continue: bool,
-    /// Whether a preceding request with the same `system_call` is known to belong to this call.
-    pub follows_own_request: bool,
     /// The number of the thread's earlier write calls, if this one releases the inode lock between fillings of a pipe.
     pub call_index: Option<u64>,
     /// Keeps the end of the file at the request's offset, where an append and a plain write are the same.
@@ -45,10 +45,10 @@ impl CallRequest {
             && !self.end_offset.is_multiple_of(BLOCK_SIZE_BYTES);
         let mut role = CallRole {
             system_call: None,
+            call: None,
             is_known: true,
             is_append: has_append_flag,
             may_continue: self.limit.may_continue(length),
-            follows_own_request: false,
             call_index: None,
             _size_guard: None,
         };
@@ -80,8 +80,8 @@ impl CallRequest {
         match call {
             Some(call) => CallRole {
                 is_append: call.is_append(has_append_flag),
-                follows_own_request: call.follows_own_request(offset, self.limit),
                 may_continue: call.may_continue(offset..self.end_offset, self.limit),
+                call: Some(call),
                 ..role
             },
             None => CallRole { is_known: false, ..role },
