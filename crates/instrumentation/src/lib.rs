@@ -187,6 +187,12 @@ pub enum Safeguard {
     PageComparison,
     /// A mutation waits until the read leases on its directories are returned or have expired.
     DirectoryRecall,
+    /// The removal of a tree returns only after the leases on its directories have ended.
+    DetachedTreeRecall,
+    /// Requests find the directories of a detached tree deleted.
+    DetachedTreeCheck,
+    /// The sweep of a detached tree leaves the entries that its user may not remove.
+    SweepPermissionCheck,
     /// A client stops using its read leases on directories when they expire.
     DirectoryLeaseExpiry,
     /// A new metadata leader changes no directory until its predecessor's read leases have expired.

@@ -30,6 +30,7 @@ pub fn add_routes(service: &Arc<Service>, router: &mut Router) {
     routes.add_query_methods();
     routes.add_lease_methods();
     routes.add_backup_methods();
+    routes.add_tree_methods();
     routes.add_mutate_method(|request: Mutate| (request, None));
     routes.add_mutate_method(|MutateBefore { request, deadline }| (request, Some(deadline)));
     routes
@@ -205,6 +206,26 @@ impl Routes<'_> {
                 Err(error) if error != MetadataError::NotFound => Err(error.into()),
                 result => Ok((result, leader.grant_leases(session_id, cursor, &scope)?)),
             }
+        });
+    }
+
+    fn add_tree_methods(&mut self) {
+        self.add_method("check_tree_removal", |leader, request: CheckTreeRemoval| async move {
+            let CheckTreeRemoval { directory_id, user, cursor } = request;
+            leader.query_state(|state| state.check_tree_removal(directory_id, user.as_ref(), cursor)).await
+        });
+        self.add_method("recall_detached_trees", |leader, _: RecallDetachedTrees| async move {
+            leader.query_state(|_| Ok(())).await?;
+            leader.recall_detached_trees().await
+        });
+        self.add_method("get_removal_backlog", |leader, _: GetRemovalBacklog| async move {
+            leader.get_removal_backlog().await
+        });
+        self.add_method("get_policy", |leader, request: GetPolicy| async move {
+            leader.query_state(|state| state.get_policy(request.inode_id)).await
+        });
+        self.add_leader_method("get_redundancies", |leader, request: GetRedundancies| async move {
+            leader.get_redundancies(request).await
         });
     }
 

@@ -85,9 +85,11 @@ mod leases;
 mod links;
 mod locks;
 mod mutation;
+mod policies;
 mod query;
 mod ranges;
 mod session;
+mod trees;
 mod user;
 
 use std::time::Duration;
@@ -104,9 +106,11 @@ pub use leases::*;
 pub use links::*;
 pub use locks::*;
 pub use mutation::*;
+pub use policies::*;
 pub use query::*;
 pub use ranges::*;
 pub use session::*;
+pub use trees::*;
 pub use user::*;
 
 use crate::LeaderResponse;
@@ -167,6 +171,11 @@ crate::define_methods! {
     583, Client: WithLeases<GetAttributes> => LeasedResponse<Attributes>;
     584, Client: WithLeases<ReadDirectory> => LeasedResponse<DirectoryPage>;
     585, Client: ConfirmRecalls => MetadataResponse<()>;
+    670, Client: CheckTreeRemoval => MetadataResponse<TreeCheck>;
+    671, Client: RecallDetachedTrees => MetadataResponse<()>;
+    672, Administrator: GetRemovalBacklog => MetadataResponse<RemovalBacklog>;
+    673, Client: GetPolicy => MetadataResponse<EffectivePolicy>;
+    674, Server: GetRedundancies => LeaderResponse<Redundancies>;
 }
 
 /// Longest time for which the leader holds a request that waits for an event.

@@ -54,6 +54,8 @@ fn is_withdrawable(operation: &Operation) -> bool {
             | Link { .. }
             | Unlink(..)
             | RemoveDirectory(..)
+            | RemoveTree { .. }
+            | SetPolicy { .. }
             | Rename { .. }
             | SetExtendedAttribute { .. }
             | RemoveExtendedAttribute { .. }

@@ -75,6 +75,16 @@ impl Leader {
         Ok(TicketGuard(self, Some(ticket)))
     }
 
+    /// Ends all leases on `directory_ids`, for a change of the leader's own. None is granted until the ticket is finished.
+    pub(super) async fn recall_directories(&self, directory_ids: &[InodeId]) -> TicketGuard<'_> {
+        let ticket =
+            self.notifier.update_leases(|table, now| table.begin_change(SessionId(0), directory_ids, &[], now));
+        let guard = TicketGuard(self, Some(ticket));
+        let find_conflict = || self.notifier.update_leases(|table, now| table.find_conflict(guard.1.as_ref()?, now));
+        self.resolve_conflicts(|| find_conflict().map_or(Ok(()), Err)).await;
+        guard
+    }
+
     /// Returns what keeps `request` from being proposed.
     pub(super) fn find_conflict(&self, request: &Mutate, guard: &TicketGuard) -> Option<Conflict> {
         let find_readers = |ticket| self.notifier.update_leases(|table, now| table.find_conflict(ticket, now));

@@ -329,6 +329,11 @@ impl LeaseTable {
         self.sessions.remove(&session_id);
     }
 
+    /// Returns each directory on which a lease can be in use.
+    pub fn list_directories(&self) -> Vec<InodeId> {
+        self.directories.keys().copied().collect()
+    }
+
     /// Recalls idle read leases, and forgets the directories that have no lease.
     pub fn sweep_directories(&mut self, now: Instant) {
         self.recent_changes.retain(|_, change| now < change.time + CONTENTION_TIME);

@@ -18,6 +18,7 @@ mod lease_table;
 mod links;
 mod locks;
 mod notifier;
+mod policies;
 mod proposer;
 mod ranges;
 mod reclamation;
@@ -29,6 +30,7 @@ mod shared_queries;
 mod sizes;
 mod timestamps;
 mod topics;
+mod tree_removals;
 mod unreported_writes;
 mod upgrade;
 
@@ -83,6 +85,7 @@ pub struct Leader {
     allocations: Arc<allocations::Allocations>,
     upgraded_sessions: upgrade::UpgradedSessions,
     link_reports: LinkReports,
+    tree_counts: tree_removals::TreeCounts,
     /// Is set until this leader has found that its namespace is not replaced.
     is_suspended: AtomicBool,
     server_contacts: server_contacts::ServerContacts,
@@ -119,6 +122,7 @@ impl Leader {
             allocations: Arc::default(),
             upgraded_sessions: Default::default(),
             link_reports: LinkReports::default(),
+            tree_counts: Default::default(),
             is_suspended: AtomicBool::new(true),
             server_contacts: Default::default(),
             stop_signal,
@@ -165,6 +169,7 @@ impl Leader {
             self.report_quorums(),
             self.transfer_leadership_if_isolated(),
             self.run_batched_truncations(),
+            self.run_tree_removals(),
             self.sweep_claim_tables()
         )
         .map(drop)

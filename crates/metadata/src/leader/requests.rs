@@ -116,6 +116,8 @@ impl Leader {
                 | Operation::DemandLease { .. }
                 | Operation::Allocate(_)
                 | Operation::Deallocate { .. }
+                | Operation::RemoveTree { .. }
+                | Operation::SetPolicy { .. }
         ) || self.get_feature_version() >= FeatureVersion::V4
     }
 

@@ -2,15 +2,17 @@
 //!
 //! A backup has the inodes that have a name, and the directory entries. It has no sessions, handles or locks.
 
-use epochfs_protocol::metadata::{InodeId, MetadataError, Name, REPEATED_RESTORE_MESSAGE, RESTORE_ID_MARGIN};
+use epochfs_protocol::metadata::{InodeId, MetadataError, Name, Policy, REPEATED_RESTORE_MESSAGE, RESTORE_ID_MARGIN};
 use epochfs_raft::StateError;
 use epochfs_types::{FeatureVersion, Generation, SessionId};
 use serde::{Deserialize, Serialize};
 
 use super::attributes::{ExtendedAttributes, load_extended_attributes};
+use super::detached_trees::{DetachedTree, load_detached_tree};
 use super::directory::Entry;
 use super::inode::{Body, Inode};
 use super::keys::{HEADER_KEY, RowKind, get_extended_attributes_key, get_replacement_data_key};
+use super::policies::DataOwner;
 use super::{Header, NameHash, SessionPhase, State, StateResult};
 use crate::rows::{Key, Rows};
 
@@ -39,8 +41,19 @@ enum Content {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 enum Record {
-    Inode { inode_id: InodeId, inode: Inode, extended_attributes: ExtendedAttributes },
-    Bucket { directory_id: InodeId, hash: u64, entries: Vec<Entry> },
+    Inode {
+        inode_id: InodeId,
+        inode: Box<Inode>,
+        extended_attributes: ExtendedAttributes,
+        /// The unfinished removal of the tree whose root this is. It continues after a restore.
+        #[serde(with = "epochfs_types::since_v4")]
+        detached_tree: Option<Box<DetachedTree>>,
+    },
+    Bucket {
+        directory_id: InodeId,
+        hash: u64,
+        entries: Vec<Entry>,
+    },
 }
 
 impl Part {
@@ -68,7 +81,9 @@ impl Part {
     fn raise_allocated_bytes(mut self) -> Self {
         let Content::Records(records) = &mut self.content else { return self };
         for record in records {
-            if let Record::Inode { inode: Inode { body: Body::Regular(data), size, .. }, .. } = record {
+            if let Record::Inode { inode, .. } = record
+                && let Inode { body: Body::Regular(data), size, .. } = &mut **inode
+            {
                 data.allocated_bytes = *size;
                 // A backup has no allocated ranges.
                 (data.allocation, data.piece_count) = Default::default();
@@ -163,7 +178,8 @@ impl BackupReader {
             return Ok(None);
         };
         let extended_attributes = load_extended_attributes(self.get_rows()?, inode_id, &inode)?;
-        Ok(Some(Record::Inode { inode_id, inode, extended_attributes }))
+        let detached_tree = load_detached_tree(self.get_rows()?, inode_id, &inode)?.map(Box::new);
+        Ok(Some(Record::Inode { inode_id, inode: Box::new(inode), extended_attributes, detached_tree }))
     }
 }
 
@@ -289,13 +305,19 @@ impl State {
             Record::Bucket { directory_id, hash, entries } => {
                 return self.rows.put(RowKind::Bucket.get_key(directory_id.0, hash), &entries);
             }
-            Record::Inode { inode_id, inode, extended_attributes } => (inode_id, inode, extended_attributes),
+            Record::Inode { inode_id, inode, extended_attributes, detached_tree } => {
+                detached_tree.into_iter().for_each(|tree| self.put_detached_tree(inode_id, Some(*tree)));
+                (inode_id, inode, extended_attributes)
+            }
         };
+        if inode.policy != Policy::default() {
+            self.header.policy_revision = self.header.last_id;
+        }
         if let Body::Regular(data) = &mut inode.body {
             // The file may have been written or shrunk after the backup. No file is shrunk as often as IDs advance.
             (data.is_written, data.contents.generation) = (true, Generation(self.header.last_id));
             if data.contents.layout.data_id.0 != inode_id.0 {
-                self.rows.put(get_replacement_data_key(data.contents.layout.data_id), &());
+                self.rows.put(get_replacement_data_key(data.contents.layout.data_id), &DataOwner { inode_id });
             }
         }
         if !extended_attributes.is_empty() {

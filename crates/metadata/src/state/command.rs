@@ -93,6 +93,13 @@ pub enum Change {
     RecordAccesses(Vec<(InodeId, Timestamp)>),
     /// Reserved ranges in which the storage servers have data.
     FillAllocation(Box<super::StoredRanges>),
+    /// Removes the next entries of a detached tree.
+    SweepTree {
+        root_id: InodeId,
+        step_count: u32,
+    },
+    /// Returns the entries that the sweep has left to the namespace.
+    ReattachTree(InodeId),
 }
 
 /// The leader's options that affect the results of changes.
@@ -137,6 +144,8 @@ pub enum Topic {
     Notifications(SessionId),
     /// The deletion log grew.
     Deletions,
+    /// A tree was detached, or its removal has ended.
+    DetachedTrees,
     /// A file needs a repair.
     Repairs,
     /// A session has ended and must be reported to the map service.

@@ -9,6 +9,7 @@ use epochfs_types::{DataId, Generation};
 
 use super::inode::{Body, FileData, Inode};
 use super::keys::{RowKind, get_inode_key, get_replacement_data_key};
+use super::policies::DataOwner;
 use super::{State, StateResult, Topic};
 
 /// Upper limit of the entries in one reply.
@@ -31,7 +32,7 @@ impl State {
     /// Empties a file by giving it a new data ID. No client may be using the old one.
     pub(super) fn replace_data(&mut self, inode_id: InodeId, inode: &mut Inode) -> StateResult<()> {
         self.delete_data(inode_id, &inode.get_data()?)?;
-        (inode.size, inode.body) = (0, Body::Regular(self.create_replacement_data()));
+        (inode.size, inode.body) = (0, Body::Regular(self.create_replacement_data(inode_id)));
         Ok(())
     }
 
@@ -39,13 +40,13 @@ impl State {
     pub(super) fn create_first_data(&mut self, inode_id: InodeId) -> FileData {
         match inode_id.0 > self.header.last_retired_id {
             true => self.build_empty_data(DataId(inode_id.0)),
-            false => self.create_replacement_data(),
+            false => self.create_replacement_data(inode_id),
         }
     }
 
-    fn create_replacement_data(&mut self) -> FileData {
+    fn create_replacement_data(&mut self, inode_id: InodeId) -> FileData {
         let data_id = DataId(self.allocate_id());
-        self.rows.put(get_replacement_data_key(data_id), &());
+        self.rows.put(get_replacement_data_key(data_id), &DataOwner { inode_id });
         self.build_empty_data(data_id)
     }
 

@@ -36,6 +36,12 @@ pub struct Entry {
     pub inode_id: InodeId,
 }
 
+impl Entry {
+    fn get_cookie(&self, hash: u64) -> u64 {
+        hash << INDEX_BITS | u64::from(self.index)
+    }
+}
+
 /// An entry that a scan has found.
 pub struct ScannedEntry {
     pub directory_id: InodeId,
@@ -55,6 +61,11 @@ impl Bucket<'_> {
     /// Returns the inode that the name refers to.
     pub fn get_target(&self) -> Option<InodeId> {
         self.entries.iter().find(|entry| entry.name == self.name).map(|entry| entry.inode_id)
+    }
+
+    /// Returns the cookie of the name's entry.
+    pub fn get_cookie(&self) -> Option<u64> {
+        self.entries.iter().find(|entry| entry.name == self.name).map(|entry| entry.get_cookie(self.key.2))
     }
 
     /// Returns the lowest unused index, which is also the position for a new entry.
@@ -131,7 +142,7 @@ impl State {
         let buckets = self.rows.scan::<Vec<Entry>>(keys, limit + 1)?;
         let entries = buckets.into_iter().flat_map(|(Key(_, directory_id, hash), entries)| {
             entries.into_iter().map(move |entry| {
-                let cookie = hash << INDEX_BITS | u64::from(entry.index);
+                let cookie = entry.get_cookie(hash);
                 ScannedEntry { directory_id: InodeId(directory_id), cookie, entry }
             })
         });

@@ -1,11 +1,12 @@
 //! The stored form of an inode.
 
 use epochfs_protocol::metadata::{
-    Allocation, Attributes, Contents, FileType, InodeAcls, InodeId, MetadataError, Name, Permissions, Timestamp,
+    Allocation, Attributes, Contents, FileType, InodeAcls, InodeId, MetadataError, Name, Permissions, Policy, Timestamp,
 };
 use serde::{Deserialize, Serialize};
 
 use super::keys::get_inode_key;
+use super::policies::ParentCounts;
 use super::{State, StateResult};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -25,6 +26,11 @@ pub struct Inode {
     /// When a call last set `access_time`. The report of an earlier read must not replace that.
     #[serde(with = "epochfs_types::since_v4")]
     pub access_time_set_at: Timestamp,
+    #[serde(with = "epochfs_types::since_v4")]
+    pub parents: ParentCounts,
+    /// Only a directory has settings.
+    #[serde(with = "epochfs_types::since_v4")]
+    pub policy: Policy,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -80,6 +86,8 @@ impl Inode {
             body,
             acls: InodeAcls::default(),
             access_time_set_at: Timestamp::default(),
+            parents: ParentCounts::default(),
+            policy: Policy::default(),
         }
     }
 
@@ -118,7 +126,21 @@ impl Inode {
 
 impl State {
     pub(super) fn get_inode(&self, inode_id: InodeId) -> StateResult<Inode> {
-        Ok(self.rows.get(get_inode_key(inode_id))?.ok_or(MetadataError::StaleInode)?)
+        let inode = self.read_inode(inode_id)?;
+        if inode.is_directory() {
+            self.check_attached(inode_id)?;
+        }
+        Ok(inode)
+    }
+
+    /// Like [`Self::get_inode`], but it also returns the directories of a detached tree.
+    pub(super) fn read_inode(&self, inode_id: InodeId) -> StateResult<Inode> {
+        Ok(self.find_inode(inode_id)?.ok_or(MetadataError::StaleInode)?)
+    }
+
+    /// Like [`Self::read_inode`], but it returns `None` for a deleted inode.
+    pub(super) fn find_inode(&self, inode_id: InodeId) -> StateResult<Option<Inode>> {
+        Ok(self.rows.get(get_inode_key(inode_id))?)
     }
 
     pub(super) fn put_inode(&mut self, inode_id: InodeId, inode: &Inode) {

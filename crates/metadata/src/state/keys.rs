@@ -18,7 +18,7 @@ pub enum RowKind {
     Bucket = 2,
     /// Inode, 0: the values by name.
     ExtendedAttributes = 3,
-    /// Data ID, 0: nothing. Marks live contents whose ID is not the ID of their inode.
+    /// Data ID, 0: `DataOwner`. Marks live contents whose ID is not the ID of their inode.
     ReplacementData = 4,
     /// Position in the deletion log, 0: `Option<DataId>`.
     Deletion = 5,
@@ -44,6 +44,8 @@ pub enum RowKind {
     UnreportedWrites = 18,
     /// Page ID, 0: the `AdjustedPath` values.
     RestoreReport = 20,
+    /// The root directory of the tree, 0: `DetachedTree`.
+    DetachedTree = 24,
 }
 
 impl RowKind {

@@ -11,6 +11,7 @@ mod backup;
 mod command;
 mod data_loss;
 mod deletion;
+mod detached_trees;
 mod directory;
 mod handles;
 mod holder_index;
@@ -21,6 +22,7 @@ mod mutation;
 mod namespace;
 mod open_file;
 mod permissions;
+mod policies;
 mod queries;
 mod removal_leases;
 mod rename;
@@ -33,6 +35,7 @@ mod sessions;
 mod size;
 #[cfg(test)]
 mod tests;
+mod tree_scan;
 mod unreported_writes;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -125,6 +128,9 @@ struct Header {
     feature_version: FeatureVersion,
     #[serde(with = "epochfs_types::since_v4")]
     allocations: AllocationTotals,
+    /// See `Redundancies::policy_revision`. It shares the counter of the IDs, so a restore does not repeat it.
+    #[serde(with = "epochfs_types::since_v4")]
+    policy_revision: u64,
 }
 
 /// The namespace, the sessions, and their handles and locks.
@@ -144,6 +150,7 @@ pub struct State {
     files_with_queued_locks: BTreeSet<InodeId>,
     removal_leases: BTreeMap<InodeId, SessionId>,
     retention: retention_leases::Retention,
+    detached: detached_trees::DetachedTrees,
     /// The reserved bytes of each group that are not written yet.
     unwritten_group_bytes: Vec<u64>,
     events: Vec<Event>,
@@ -159,6 +166,7 @@ impl State {
         state.load_allocations()?;
         state.load_retention_leases()?;
         state.load_removal_leases()?;
+        state.load_detached_trees()?;
         Ok(state)
     }
 
@@ -234,6 +242,8 @@ impl State {
             Change::ReleaseUnreferencedData => self.release_unreferenced_data(),
             Change::RecordAccesses(accesses) => self.record_accesses(&accesses)?,
             Change::FillAllocation(stored) => self.apply_stored_ranges(*stored)?,
+            Change::SweepTree { root_id, step_count } => self.sweep_tree(root_id, step_count)?,
+            Change::ReattachTree(root_id) => self.reattach_tree(root_id)?,
             Change::RetireDataIds => self.header.last_retired_id = self.header.last_id,
             Change::CommitEndOffset { inode_id, end_offset } => self.commit_end_offset(inode_id, end_offset)?,
             Change::SetUsedSize { inode_id, contents, used_size } => self.set_used_size(inode_id, contents, used_size),

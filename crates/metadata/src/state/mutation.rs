@@ -58,9 +58,9 @@ pub fn check_request_limits(request: &Mutate) -> Result<usize, MetadataError> {
         | Operation::OpenEntry { entry, .. }
         | Operation::CreateReserved { entry, .. }
         | Operation::Link { entry, .. } => check_name(&entry.name)?,
-        Operation::Unlink(entry, user) | Operation::RemoveDirectory(entry, user, _) => {
-            check_name(&entry.name)? + check_user_limits(user.as_ref())?
-        }
+        Operation::Unlink(entry, user)
+        | Operation::RemoveDirectory(entry, user, _)
+        | Operation::RemoveTree { entry, user, .. } => check_name(&entry.name)? + check_user_limits(user.as_ref())?,
         Operation::Rename { source, target, user, .. } => {
             check_name(&source.name)? + check_name(&target.name)? + check_user_limits(user.as_ref())?
         }
@@ -167,6 +167,8 @@ impl State {
                 self.check_unmoved(removed_id, &entry)?;
                 finish(self.remove_entry(&entry, true, user.as_ref()))
             }
+            Operation::RemoveTree { entry, directory_id, user } => finish(self.detach_tree(&entry, directory_id, user)),
+            Operation::SetPolicy { directory_id, changes } => finish(self.set_policy(directory_id, changes)),
             Operation::Rename { source, target, mode, user, replaced_id } => {
                 self.check_unmoved(replaced_id, &target)?;
                 finish(self.rename(&source, &target, mode, user.as_ref()))

@@ -92,7 +92,8 @@ impl State {
             NewNode::SymbolicLink(target) => Body::SymbolicLink(target),
             NewNode::Special { file_type, device } => Body::Special { file_type, device },
         };
-        let inode = Inode { acls, ..Inode::new(body, permissions, self.now) };
+        let mut inode = Inode { acls, ..Inode::new(body, permissions, self.now) };
+        self.record_first_name(&mut inode, entry.parent_id);
         self.header.inode_count += 1;
         self.put_inode(inode_id, &inode);
         self.change_entry(entry.parent_id, (parent, bucket), None, Some((inode_id, &inode)));
@@ -121,6 +122,7 @@ impl State {
         require(inode.link_count > 0, MetadataError::NotFound)?;
         require(inode.link_count < MAX_LINK_COUNT, MetadataError::TooManyLinks)?;
         require(!self.is_full, MetadataError::NoSpace)?;
+        self.record_name_change(&mut inode, None, Some(entry.parent_id))?;
         inode.link_count += 1;
         inode.mark_changed(self.now);
         self.put_inode(inode_id, &inode);
@@ -141,7 +143,7 @@ impl State {
         check_sticky_bit(user, &parent, &inode)?;
         check_removable(&inode, is_directory)?;
         self.change_entry(entry.parent_id, (parent, bucket), Some(&inode), None);
-        self.drop_link(inode_id, inode)
+        self.drop_link(inode_id, inode, entry.parent_id)
     }
 
     /// Changes one entry from `old_target` to `new_target`, and updates its directory.
@@ -168,8 +170,9 @@ impl State {
         self.open_files.contains_key(&inode_id) || self.is_retained(inode_id)
     }
 
-    /// Accounts for a removed name of `inode`, and deletes it unless it has another name or is open.
-    pub(super) fn drop_link(&mut self, inode_id: InodeId, mut inode: Inode) -> StateResult<()> {
+    /// Accounts for a name of `inode` that was removed from `parent_id`, and deletes it unless it has another name or is open.
+    pub(super) fn drop_link(&mut self, inode_id: InodeId, mut inode: Inode, parent_id: InodeId) -> StateResult<()> {
+        self.record_name_change(&mut inode, Some(parent_id), None)?;
         inode.link_count = if inode.is_directory() { 0 } else { inode.link_count - 1 };
         inode.mark_changed(self.now);
         if inode.link_count > 0 || self.is_in_use(inode_id) {

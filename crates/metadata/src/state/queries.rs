@@ -65,6 +65,7 @@ impl State {
 
     /// Returns the committed attributes of the entry `name`.
     pub fn lookup(&self, parent_id: InodeId, name: &[u8]) -> StateResult<Attributes> {
+        self.check_attached(parent_id)?;
         let inode_id = match name {
             b"." => self.get_directory(parent_id).map(|_| parent_id)?,
             b".." => self.get_parent_and_name(parent_id)?.0,
@@ -172,6 +173,9 @@ impl State {
                 directory_path = None;
             }
             page.next_cursor = Some(FileCursor { directory_id: scanned.directory_id, cookie: scanned.cookie });
+            if self.is_detached(scanned.directory_id)? {
+                continue;
+            }
             let (inode_id, inode) = (scanned.entry.inode_id, self.get_inode(scanned.entry.inode_id)?);
             if let Body::Regular(data) = inode.body {
                 // Only paths that count in `path_bytes` are built, so that its limit bounds the time for a page.

@@ -32,7 +32,7 @@ impl State {
         let Some(replaced_id) = replaced_id else {
             check_parent_change(moving_user, &moved)?;
             self.replace_entry(source, Some(&moved), None)?;
-            return self.move_inode(moved_id, moved, target, None);
+            return self.move_inode(moved_id, moved, source.parent_id, target, None);
         };
         let replaced = self.get_inode(replaced_id)?;
         check_sticky_bit(user, &target_parent, &replaced)?;
@@ -40,13 +40,13 @@ impl State {
         if mode == RenameMode::Exchange {
             check_parent_change(moving_user, &replaced)?;
             self.check_not_ancestor(replaced_id, &replaced, source.parent_id)?;
-            self.move_inode(replaced_id, replaced.clone(), source, Some(&moved))?;
-            return self.move_inode(moved_id, moved, target, Some(&replaced));
+            self.move_inode(replaced_id, replaced.clone(), target.parent_id, source, Some(&moved))?;
+            return self.move_inode(moved_id, moved, source.parent_id, target, Some(&replaced));
         }
         check_removable(&replaced, moved.is_directory())?;
         self.replace_entry(source, Some(&moved), None)?;
-        self.move_inode(moved_id, moved, target, Some(&replaced))?;
-        self.drop_link(replaced_id, replaced)
+        self.move_inode(moved_id, moved, source.parent_id, target, Some(&replaced))?;
+        self.drop_link(replaced_id, replaced, target.parent_id)
     }
 
     /// Returns an error if `directory_id` exists, and `entry` does not refer to it.
@@ -71,9 +71,11 @@ impl State {
         &mut self,
         inode_id: InodeId,
         mut inode: Inode,
+        old_parent_id: InodeId,
         entry: &EntryName,
         replaced: Option<&Inode>,
     ) -> StateResult<()> {
+        self.record_name_change(&mut inode, Some(old_parent_id), Some(entry.parent_id))?;
         if inode.is_directory() {
             inode.body = Body::Directory { parent_id: entry.parent_id, name: entry.name.clone() };
         }

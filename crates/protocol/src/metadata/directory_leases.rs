@@ -113,6 +113,7 @@ impl Operation {
             | Self::OpenEntry { entry, .. }
             | Self::CreateReserved { entry, .. }
             | Self::Unlink(entry, _)
+            | Self::RemoveTree { entry, .. }
             | Self::RemoveDirectory(entry, ..) => vec![entry.parent_id],
             Self::Open { inode_id, .. }
             | Self::SetAttributes { inode_id, .. }
@@ -133,6 +134,7 @@ impl Operation {
             | Self::Allocate(_)
             | Self::Deallocate { .. }
             | Self::SetLock { .. }
+            | Self::SetPolicy { .. }
             | Self::CancelLock { .. }
             | Self::AcquireRetentionLease(_)
             | Self::ReturnRetentionLease(_)

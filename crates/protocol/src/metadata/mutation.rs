@@ -275,6 +275,22 @@ pub enum Operation {
         /// The file offsets.
         range: std::ops::Range<u64>,
     },
+    /// Detaches a directory with everything in it. The leader then empties it. It needs feature version 4.
+    RemoveTree {
+        /// The directory's entry.
+        entry: EntryName,
+        /// If the entry refers to another inode, the request fails with `StaleInode`.
+        directory_id: InodeId,
+        /// What this user could not remove with `rm -r` is returned to the namespace.
+        user: Option<User>,
+    },
+    /// Changes the policy of a directory. It needs feature version 4.
+    SetPolicy {
+        /// The directory.
+        directory_id: InodeId,
+        /// The directory keeps the settings that it lacks.
+        changes: super::Policy,
+    },
 }
 
 /// The result of an [`Operation`].

@@ -13,6 +13,7 @@ mod rows;
 mod schema;
 mod session_leases;
 mod sizes;
+mod trees;
 
 use std::time::Duration;
 

@@ -1,0 +1,201 @@
+//! Trees that one commit has removed from the namespace, and that the leader empties. See `journal/design/remove-tree.md`.
+//!
+//! Invariant: every request finds the directories of a detached tree deleted, so only [`State::sweep_tree`] changes them.
+
+use std::collections::BTreeMap;
+
+use epochfs_protocol::metadata::{EntryName, FileCursor, InodeId, MetadataError, Protection, User};
+use epochfs_raft::StateError;
+use epochfs_runtime::{Safeguard, is_safeguard_enabled, record_coverage};
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+
+use super::inode::{Body, Inode};
+use super::keys::RowKind;
+use super::tree_scan::{TreeScan, find_protection, get_directory_entry};
+use super::{Failure, State, StateResult, Topic, require, split_failure};
+use crate::rows::{Key, Rows};
+
+const MAX_CLASSIFIED_DIRECTORY_COUNT: usize = 1 << 20;
+
+/// The progress of one removal. It is a stored format.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DetachedTree {
+    /// The sweep leaves the entries that this user may not remove.
+    user: Option<User>,
+    /// `None` if the sweep has ended, and has left such entries.
+    pub cursor: Option<FileCursor>,
+    /// The sum of the `allocated_bytes` of the entries before the cursor.
+    pub swept_bytes: u64,
+}
+
+impl DetachedTree {
+    pub fn build_scan(&self, root_id: InodeId) -> TreeScan<'_> {
+        let user = self.user.as_ref().filter(|_| is_safeguard_enabled(Safeguard::SweepPermissionCheck));
+        TreeScan { root_id, user, skips_removable_files: false }
+    }
+}
+
+#[derive(Default)]
+pub struct DetachedTrees {
+    /// By the IDs of their roots.
+    trees: BTreeMap<InodeId, DetachedTree>,
+    /// Whether each directory is in one of `trees`. No rename crosses the boundary of one, so only `trees` outdates it.
+    classified_directories: Mutex<FxHashMap<InodeId, bool>>,
+    /// Whether a sweep is being applied.
+    is_sweeping: bool,
+}
+
+fn get_tree_key(root_id: InodeId) -> Key {
+    RowKind::DetachedTree.get_key(root_id.0, 0)
+}
+
+/// Returns the removal whose root is `inode`, for a backup.
+pub fn load_detached_tree(rows: &Rows, inode_id: InodeId, inode: &Inode) -> Result<Option<DetachedTree>, StateError> {
+    if inode.is_directory() { rows.get(get_tree_key(inode_id)) } else { Ok(None) }
+}
+
+impl State {
+    pub(super) fn load_detached_trees(&mut self) -> Result<(), StateError> {
+        let rows = self.rows.scan::<DetachedTree>(RowKind::DetachedTree.get_keys_from(0, 0), usize::MAX)?;
+        self.detached.trees = rows.into_iter().map(|(key, tree)| (InodeId(key.1), tree)).collect();
+        Ok(())
+    }
+
+    pub fn get_detached_trees(&self) -> &BTreeMap<InodeId, DetachedTree> {
+        &self.detached.trees
+    }
+
+    /// Returns whether `directory_id` belongs to a detached tree, outside of its sweep.
+    pub fn is_detached(&self, directory_id: InodeId) -> StateResult<bool> {
+        let DetachedTrees { trees, classified_directories, is_sweeping } = &self.detached;
+        if trees.is_empty() || *is_sweeping {
+            return Ok(false);
+        }
+        let (mut visited_ids, mut id) = (Vec::new(), directory_id);
+        let is_detached = loop {
+            if let Some(is_detached) = classified_directories.lock().get(&id) {
+                break *is_detached;
+            } else if trees.contains_key(&id) || id == InodeId::ROOT {
+                break id != InodeId::ROOT;
+            }
+            // An unused ID can become a directory.
+            let Some(Inode { body: Body::Directory { parent_id, .. }, .. }) = self.find_inode(id)? else {
+                return Ok(false);
+            };
+            visited_ids.push(std::mem::replace(&mut id, parent_id));
+        };
+        if !visited_ids.is_empty() {
+            let mut directories = classified_directories.lock();
+            if directories.len() >= MAX_CLASSIFIED_DIRECTORY_COUNT {
+                directories.clear();
+            }
+            directories.extend(visited_ids.into_iter().map(|id| (id, is_detached)));
+        }
+        Ok(is_detached)
+    }
+
+    /// Refuses a directory of a detached tree like a deleted one.
+    pub(super) fn check_attached(&self, directory_id: InodeId) -> StateResult<()> {
+        let is_refused = self.is_detached(directory_id)? && is_safeguard_enabled(Safeguard::DetachedTreeCheck);
+        require(!is_refused, MetadataError::StaleInode)
+    }
+
+    /// Stores the removal of `root_id`, or ends it.
+    pub(super) fn put_detached_tree(&mut self, root_id: InodeId, tree: Option<DetachedTree>) {
+        let is_progress = match tree {
+            Some(tree) => {
+                self.rows.put(get_tree_key(root_id), &tree);
+                self.detached.trees.insert(root_id, tree).is_some()
+            }
+            None => {
+                self.rows.remove(get_tree_key(root_id));
+                self.detached.trees.remove(&root_id);
+                false
+            }
+        };
+        if !is_progress {
+            self.detached.classified_directories = Mutex::default();
+            self.emit_change(Topic::DetachedTrees);
+        }
+    }
+
+    pub(super) fn detach_tree(&mut self, entry: &EntryName, root_id: InodeId, user: Option<User>) -> StateResult<()> {
+        let (parent, bucket) = self.locate_entry(entry)?;
+        require(bucket.get_target().ok_or(MetadataError::NotFound)? == root_id, MetadataError::StaleInode)?;
+        let root = self.get_directory(root_id)?;
+        match find_protection(user.as_ref(), &parent, &root) {
+            Some(Protection::StickyParent) => return Err(MetadataError::NotPermitted.into()),
+            Some(_) => return Err(MetadataError::AccessDenied.into()),
+            None => {}
+        }
+        self.change_entry(entry.parent_id, (parent, bucket), Some(&root), None);
+        let cursor = Some(FileCursor { directory_id: root_id, cookie: 0 });
+        self.put_detached_tree(root_id, Some(DetachedTree { user, cursor, swept_bytes: 0 }));
+        Ok(())
+    }
+
+    /// Removes the next `step_count` entries of a detached tree, and after the last one its root.
+    pub(super) fn sweep_tree(&mut self, root_id: InodeId, step_count: u32) -> StateResult<()> {
+        let Some(mut tree) = self.detached.trees.get(&root_id).cloned() else { return Ok(()) };
+        let Some(cursor) = tree.cursor else { return Ok(()) };
+        let (entries, next_cursor) = self.scan_tree(tree.build_scan(root_id), cursor, step_count as usize)?;
+        tree.swept_bytes += entries.iter().map(|entry| entry.allocated_bytes).sum::<u64>();
+        tree.cursor = next_cursor;
+        self.detached.is_sweeping = true;
+        let result = entries.iter().filter(|entry| entry.protection.is_none()).try_for_each(|entry| {
+            match self.remove_entry(&entry.name, entry.is_directory, None) {
+                Err(Failure::Refused(MetadataError::NotEmpty)) => Ok(()),
+                result => result,
+            }
+        });
+        self.detached.is_sweeping = false;
+        result?;
+        let root = self.read_inode(root_id)?;
+        let is_finished = next_cursor.is_none() && root.size == 0;
+        if is_finished {
+            record_coverage("tree: removed");
+            self.delete_inode(root_id, &root)?;
+        }
+        self.put_detached_tree(root_id, (!is_finished).then_some(tree));
+        Ok(())
+    }
+
+    /// Returns the directory that had the entry of a detached tree.
+    pub fn get_former_parent(&self, root_id: InodeId) -> StateResult<InodeId> {
+        Ok(get_directory_entry(&self.read_inode(root_id)?)?.parent_id)
+    }
+
+    /// Returns what the sweep has left of a tree to its former name, or else to a name with its ID.
+    pub(super) fn reattach_tree(&mut self, root_id: InodeId) -> StateResult<()> {
+        if self.detached.trees.get(&root_id).is_none_or(|tree| tree.cursor.is_some()) {
+            return Ok(());
+        }
+        let mut root = self.read_inode(root_id)?;
+        let former_entry = get_directory_entry(&root)?;
+        let has_parent = split_failure(self.get_directory(former_entry.parent_id))?.is_ok();
+        let parent_id = if has_parent { former_entry.parent_id } else { InodeId::ROOT };
+        if !has_parent {
+            // The tree leaves the directories that protected it.
+            (root.permissions.user_id, root.permissions.mode) = (0, 0o700);
+            if self.header.policy_revision != 0 {
+                self.header.policy_revision = self.allocate_id();
+            }
+        }
+        let other_names = (0..).map(|index| format!("not-removed-{root_id}-{index}").into_bytes());
+        for name in has_parent.then_some(former_entry.name).into_iter().chain(other_names) {
+            let entry = EntryName { parent_id, name };
+            let (parent, bucket) = self.locate_entry(&entry)?;
+            if split_failure(bucket.check_vacant())?.is_ok() {
+                record_coverage("tree: reattached");
+                root.body = Body::Directory { parent_id, name: entry.name.clone() };
+                self.put_inode(root_id, &root);
+                self.change_entry(parent_id, (parent, bucket), None, Some((root_id, &root)));
+                break;
+            }
+        }
+        self.put_detached_tree(root_id, None);
+        Ok(())
+    }
+}
