@@ -10,10 +10,10 @@ use anyhow::{Context, Result, bail, ensure};
 use epochfs_map::{ClusterMap, ExistingFiles, Layout, ServerState};
 use epochfs_protocol::admin::{DiscardLostData, ListCorruptData, ListDamagedGroups};
 use epochfs_protocol::coding::ListDamagedCodedGroups;
-use epochfs_protocol::metadata::{FileCursor, InodeId, ListFiles, PrepareDataLoss, ResolvePath};
+use epochfs_protocol::metadata::{Attributes, FileCursor, InodeId, ListFiles, PrepareDataLoss, ResolvePath};
 use epochfs_runtime::{Safeguard, is_safeguard_enabled};
 use epochfs_types::{DataId, GroupIndex, PARITY_COUNT, ServerId, Version};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use crate::coded_extents::{DegradedExtent, ExtentLists};
 use crate::{AdminClient, Service};
@@ -22,7 +22,7 @@ use crate::{AdminClient, Service};
 const LISTING_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The placement of a file.
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FileLocation {
     /// Path from the file system's root.
     pub path: String,
@@ -41,7 +41,7 @@ pub struct FileLocation {
 }
 
 /// The placement of one stripe.
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct StripeLocation {
     /// Index of the stripe in the file.
     pub index: u64,
@@ -58,7 +58,7 @@ pub struct StripeLocation {
 }
 
 /// The placement of one coded write.
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CodedLocation {
     /// The file offsets that later writes have not replaced.
     pub ranges: Vec<Range<u64>>,
@@ -109,10 +109,21 @@ impl AdminClient {
             "{} leads through a symbolic link; pass a path in a mount",
             path.display()
         );
-        let layout =
-            resolved.attributes.contents.with_context(|| format!("{} is not a regular file", path.display()))?.layout;
+        ensure!(resolved.attributes.contents.is_some(), "{} is not a regular file", path.display());
+        let location = self.locate_contents(&resolved.attributes, offset, max_stripe_count).await?;
+        Ok(FileLocation { path: Path::new("/").join(path).display().to_string(), ..location })
+    }
+
+    /// Like [`Self::locate_file`], for the file that has `attributes`. The result has no path.
+    pub async fn locate_contents(
+        &self,
+        attributes: &Attributes,
+        offset: u64,
+        max_stripe_count: usize,
+    ) -> Result<FileLocation> {
+        let layout = attributes.contents.context("it is not a regular file")?.layout;
         let map = self.get_map().await?;
-        let (size_bytes, stripe_size) = (resolved.attributes.size, u64::from(layout.stripe_size_bytes));
+        let (size_bytes, stripe_size) = (attributes.size, u64::from(layout.stripe_size_bytes));
         let stripe_count = size_bytes.div_ceil(stripe_size);
         let indexes = (offset / stripe_size..stripe_count).take(max_stripe_count);
         let groups =
@@ -124,7 +135,7 @@ impl AdminClient {
             groups.into_iter().map(|group| (group, Ok(Vec::new()))).collect()
         };
         Ok(FileLocation {
-            path: Path::new("/").join(path).display().to_string(),
+            path: String::new(),
             epoch: map.epoch.0,
             size_bytes,
             data_id: layout.data_id,

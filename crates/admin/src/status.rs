@@ -8,7 +8,7 @@ use epochfs_protocol::admin::{
 };
 use epochfs_protocol::map::{Capacity, ServerStatistics};
 use epochfs_protocol::metadata::ClientStatus;
-use epochfs_protocol::metadata::{CheckNamespace, MetadataError};
+use epochfs_protocol::metadata::{CheckNamespace, GetRemovalBacklog, MetadataError, RemovalBacklog};
 use serde::Serialize;
 
 use crate::client_view::{ClientView, select_busiest_clients};
@@ -32,6 +32,8 @@ pub struct StatusView {
     pub groups: GroupCounts,
     pub migration: MigrationView,
     pub coding: CodingView,
+    /// What `remove-tree` has left to the metadata service. `None` if that did not answer.
+    pub removal: Option<RemovalBacklog>,
     pub stale_request_count: u64,
     pub client_request_count: u64,
     /// Number of sessions. `None` if the metadata service did not answer.
@@ -104,6 +106,7 @@ impl AdminClient {
             Ok((clients, metadata_members, connectivity)) => {
                 let diagnoses = diagnose_connectivity(&connectivity, &status, &clients, &metadata_members);
                 diagnoses.into_iter().for_each(|diagnosis| view.add_diagnosis(diagnosis));
+                view.removal = metadata_client.fetch_removal_backlog(&metadata_members).await;
                 view.add_members(metadata_members);
                 // Without servers, the leader cannot decide.
                 if !status.servers.is_empty() {
@@ -125,6 +128,14 @@ impl AdminClient {
         }
         self.diagnose_leader_links(&view.members).await.into_iter().for_each(|diagnosis| view.add_diagnosis(diagnosis));
         Ok(view)
+    }
+
+    async fn fetch_removal_backlog(&self, members: &[MemberView]) -> Option<RemovalBacklog> {
+        let leader = members.iter().find(|member| member.role == "leader")?;
+        match self.fetch_node_version(&leader.address).await? >= epochfs_types::FeatureVersion::V4 {
+            true => self.call_metadata(&GetRemovalBacklog).await.ok(),
+            false => Some(RemovalBacklog::default()),
+        }
     }
 
     /// Returns the reason if clients cannot use the namespace.
@@ -218,6 +229,7 @@ impl From<&Status> for StatusView {
             groups: status.groups,
             migration: MigrationView::from(&status.migration),
             coding: CodingView::from(&status.coding),
+            removal: None,
             stale_request_count: status.stale_request_count,
             client_request_count: status.client_request_count,
             client_count: None,

@@ -11,6 +11,7 @@ use epochfs_runtime::{Task, spawn_owned};
 use tokio::sync::oneshot;
 
 use crate::aborted_connection::drop_pages_through_processes;
+use crate::commands::Locator;
 use crate::connection::Connection;
 use crate::file_system::FileSystem;
 use crate::io_uring::probe::run_probe;
@@ -112,7 +113,12 @@ pub struct Mount {
 
 impl Mount {
     /// Mounts the file system of `client`, and returns when it is usable. Call it in a multi-threaded tokio runtime.
-    pub fn start(client: Client, mount_point: &Path, options: &MountOptions) -> Result<Self, MountError> {
+    pub fn start(
+        client: Client,
+        locator: Locator,
+        mount_point: &Path,
+        options: &MountOptions,
+    ) -> Result<Self, MountError> {
         let mount_point = mount_point.to_owned();
         let release = rustix::system::uname().release().to_string_lossy().into_owned();
         if !is_supported_release(&release) {
@@ -127,8 +133,9 @@ impl Mount {
             .map_err(|error| MountError::Failed(mount_point.clone(), error))?;
         let refuse_mount = |error| MountError::Refused(mount_point.clone(), error);
         let connection = Arc::new(Connection::attach(&absolute_path, options, limit).map_err(refuse_mount)?);
-        let session =
-            connection.open_session(FileSystem::new(state.clone(), limit), options, limit).map_err(refuse_mount)?;
+        let session = connection
+            .open_session(FileSystem::new(state.clone(), limit, locator), options, limit)
+            .map_err(refuse_mount)?;
         let clone_device =
             || session.as_fd().try_clone_to_owned().map_err(|error| MountError::Failed(mount_point.clone(), error));
         state.notifier.set_connection(session.notifier(), clone_device()?);

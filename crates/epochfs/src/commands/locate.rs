@@ -2,14 +2,19 @@
 
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
-use epochfs_admin::{DamagedFile, FileLocation};
+use epochfs_admin::{AdminClient, DamagedFile, FileLocation};
 use epochfs_config::Config;
+use epochfs_fuse::commands::{CommandError, Locator, Query, StripeRange, send_query};
 
 use crate::arguments::GlobalArguments;
-use crate::output::{escape_text, format_bytes, format_table};
+use crate::output::{escape_text, format_bytes, format_error, format_table};
+
+/// About this many stripes without fragments fit into one reply of a mount.
+const MAX_REPLY_STRIPE_COUNT: u16 = 256;
 
 #[derive(clap::Args)]
 pub struct LocateArguments {
@@ -34,16 +39,67 @@ pub async fn locate_files(global: &GlobalArguments, arguments: LocateArguments) 
     };
     let mut global = global.clone();
     let path = match translate_mounted_path(&path)? {
-        Some((path, config_path)) => {
+        Some((root_path, config_path)) => {
+            // An ordinary user can read no configuration file.
+            if global.config.as_ref().is_none_or(|config_path| std::fs::File::open(config_path).is_err()) {
+                match locate_through_mount(&path.canonicalize()?, arguments.offset.0, arguments.limit as usize) {
+                    Err(CommandError::Unsupported) => {}
+                    result => {
+                        let location = result.with_context(|| format!("cannot locate {}", path.display()))?;
+                        let location = FileLocation { path: root_path.display().to_string(), ..location };
+                        return global.print_result(&location, format_location);
+                    }
+                }
+            }
             // The mount names its cluster, and a client's credentials suffice.
             check_same_cluster(global.config.get_or_insert(config_path.clone()), &config_path)?;
-            path
+            root_path
         }
         None => path,
     };
     let location =
         global.create_admin_client()?.locate_file(&path, arguments.offset.0, arguments.limit as usize).await?;
     global.print_result(&location, format_location)
+}
+
+/// Asks the mount of `path` for up to `limit` stripes from `offset` on, in as many replies as they need.
+fn locate_through_mount(path: &Path, offset: u64, limit: usize) -> Result<FileLocation, CommandError> {
+    let mut range = StripeRange { offset, max_stripe_count: MAX_REPLY_STRIPE_COUNT };
+    let (mut stripes, mut data_id) = (Vec::new(), None);
+    loop {
+        range.max_stripe_count = (limit - stripes.len()).min(range.max_stripe_count.into()) as u16;
+        let mut page: FileLocation = match send_query(path, Query::Locate(range)) {
+            Err(CommandError::ReplyTooLong) if range.max_stripe_count > 1 => {
+                range.max_stripe_count /= 2;
+                continue;
+            }
+            result => result?,
+        };
+        if *data_id.get_or_insert(page.data_id) != page.data_id {
+            return Err(CommandError::Refused("the file was replaced meanwhile; repeat the command".to_owned()));
+        }
+        let next_index = page.stripes.last().map_or(page.stripe_count, |stripe| stripe.index + 1);
+        stripes.append(&mut page.stripes);
+        if next_index >= page.stripe_count || stripes.len() >= limit {
+            return Ok(FileLocation { stripes, ..page });
+        }
+        range.offset = next_index * u64::from(page.stripe_size_bytes);
+    }
+}
+
+/// Returns the function with which a mount answers [`locate_through_mount`].
+pub fn create_locator(config: &Config) -> Locator {
+    // Any user can send the query, and each fetches the map, so they run one at a time.
+    let config = Arc::new(tokio::sync::Mutex::new(config.clone()));
+    Arc::new(move |attributes, StripeRange { offset, max_stripe_count }| {
+        let config = config.clone();
+        let locate = async move {
+            let (config, stripe_count) = (config.lock().await, max_stripe_count.min(MAX_REPLY_STRIPE_COUNT).into());
+            let location = AdminClient::new(&config)?.locate_contents(&attributes, offset, stripe_count).await?;
+            anyhow::Ok(serde_json::to_value(location)?)
+        };
+        Box::pin(async { locate.await.map_err(|error| format_error(&error)) })
+    })
 }
 
 pub async fn discard_lost_data(global: &GlobalArguments, erases_suspected_copies: bool) -> Result<()> {

@@ -15,6 +15,7 @@ mod member;
 mod migration;
 mod mount;
 pub mod mount_helper;
+mod remove_tree;
 mod serve;
 mod server;
 mod status;
@@ -45,6 +46,8 @@ pub enum Command {
     Cluster(cluster::ClusterCommand),
     /// Mount the file system
     Mount(mount::MountArguments),
+    /// Remove a directory with everything in it at once; the service then frees its space
+    RemoveTree(remove_tree::RemoveTreeArguments),
     /// Show whether the data is safe, what is moving, and what needs attention
     Status(status::StatusArguments),
     /// Add, drain and remove storage servers
@@ -99,6 +102,7 @@ impl Command {
             Self::Init(arguments) => init::create_configs(global, arguments),
             Self::Serve(arguments) => serve::run_node(global, arguments),
             Self::Mount(arguments) => mount::run_mount(global, arguments),
+            Self::RemoveTree(arguments) => remove_tree::remove_tree(global, arguments),
             Self::Demo(arguments) => run_tool(demo::run_demo(global, arguments)),
             Self::Local(command) => run_tool(command.run(global)),
             Self::Cluster(command) => run_tool(command.run(global)),

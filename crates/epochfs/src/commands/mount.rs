@@ -192,7 +192,7 @@ async fn serve_mount(
             first_signal.await;
             drop(serving_guard);
         };
-        let mount = Mount::start(client.clone(), mount_point, options)?;
+        let mount = Mount::start(client.clone(), super::locate::create_locator(config), mount_point, options)?;
         tracing::info!(mount_point = %mount_point.display(), version = env!("CARGO_PKG_VERSION"), "mounted");
         if is_daemon {
             detach_from_parent()?;

@@ -7,6 +7,7 @@ use anyhow::Result;
 use epochfs_admin::{LeaderlessStatus, MigrationView, ServerView, StatusView};
 use epochfs_protocol::admin::{Diagnosis, DiagnosisKind, Health};
 use epochfs_protocol::map::ServerStatistics;
+use epochfs_protocol::metadata::RemovalBacklog;
 
 use super::coding::{describe_code, describe_coded_data};
 use crate::arguments::GlobalArguments;
@@ -76,6 +77,7 @@ fn format_status(status: &StatusView, should_list_all: bool) -> String {
         format!("migration: {}", describe_migration(&status.migration)),
         format!("clients:   {}", status.client_count.map_or_else(|| "unknown".to_owned(), |count| count.to_string())),
     ];
+    lines.extend(status.removal.filter(|backlog| backlog.tree_count > 0).map(format_removal));
     lines.extend(status.diagnoses.iter().map(format_diagnosis));
     let is_listed = |server: &&ServerView| {
         should_list_all || status.servers.len() <= MAX_SERVER_ROW_COUNT || describe_state(server) != "active"
@@ -90,6 +92,11 @@ fn format_status(status: &StatusView, should_list_all: bool) -> String {
         lines.push(format!("\n{omitted_count} servers are active and up; --all lists them."));
     }
     lines.join("\n")
+}
+
+fn format_removal(RemovalBacklog { tree_count, waiting_bytes, is_counting }: RemovalBacklog) -> String {
+    let bound = if is_counting { "at least " } else { "" };
+    format!("removal:   {bound}{} left in {tree_count} removed trees", format_bytes(waiting_bytes))
 }
 
 fn describe_health(status: &StatusView) -> String {

@@ -1,0 +1,90 @@
+//! The requests for the extended attributes that carry [`crate::commands`].
+
+use std::sync::Arc;
+
+use epochfs_client::Error;
+use epochfs_client::metadata::{InodeId, MetadataError, User};
+use fuser::{Errno, INodeNo, ReplyEmpty, ReplyXattr, Request};
+use serde::Serialize;
+use serde_json::Value;
+
+use super::FileSystem;
+use crate::caller::Caller;
+use crate::commands::{Command, Query, RemovalCheck};
+use crate::credentials::read_user;
+use crate::dispatcher::send_ok;
+use crate::extended_attributes::send_value;
+use crate::kernel_inodes::convert_deleted_directory;
+use crate::mount_state::MountState;
+
+impl Caller {
+    /// Returns the user for whom the service makes all permission checks, or `None` if capabilities override them all.
+    fn read_checked_user(self) -> Result<Option<User>, Error> {
+        // An ID-mapped mount hides the caller.
+        let user_id = self.user_id.ok_or(MetadataError::AccessDenied)?;
+        let user = read_user(self.thread_id, user_id).unwrap_or_else(|| User::new(user_id));
+        let all_ids = [0..=u32::MAX - 1];
+        Ok((user.owner_override_ids != all_ids || user.mode_override_ids != all_ids).then_some(user))
+    }
+}
+
+fn encode_result(result: Result<impl Serialize, Error>) -> Result<Value, String> {
+    let value = result.map_err(|error| convert_deleted_directory(error).to_string())?;
+    Ok(serde_json::to_value(value).expect("a reply has no map"))
+}
+
+impl MountState {
+    async fn check_tree_removal(&self, caller: Caller, directory_id: InodeId) -> Result<RemovalCheck, Error> {
+        let protected_entry = self.client.find_protected_entry(caller.read_checked_user()?, directory_id).await?;
+        Ok(RemovalCheck { directory_id, protected_entry })
+    }
+
+    async fn run_command(&self, caller: Caller, inode_id: InodeId, command: Command) -> Result<(), Error> {
+        match command {
+            Command::RemoveTree { name, directory_id } => {
+                let (entry, user) = ((inode_id, name.as_slice()), caller.read_checked_user()?);
+                // After `ESTALE` the kernel would repeat the call, with the same `directory_id`.
+                self.change_entries(&[entry], self.client.remove_tree_as(user, entry, directory_id)).await
+            }
+            Command::SetPolicy(_) if caller.user_id != Some(0) => Err(MetadataError::NotPermitted.into()),
+            Command::SetPolicy(changes) => self.client.set_policy(inode_id, changes).await,
+        }
+    }
+}
+
+impl FileSystem {
+    /// `query` is the JSON of a [`Query`].
+    pub(super) fn answer_query(
+        &self,
+        request: &Request,
+        node: INodeNo,
+        query: &[u8],
+        buffer_bytes: u32,
+        reply: ReplyXattr,
+    ) {
+        let Ok(query) = serde_json::from_slice(query) else { return reply.error(Errno::EOPNOTSUPP) };
+        let (caller, inode_id, locator) =
+            (request.into(), InodeId(self.state.resolve_node(node).0), self.locator.clone());
+        let operation = async move |state: Arc<MountState>| {
+            Ok(match query {
+                Query::CheckTreeRemoval => encode_result(state.check_tree_removal(caller, inode_id).await),
+                Query::GetPolicy => encode_result(state.client.get_policy(inode_id).await),
+                Query::Locate(stripes) => match state.client.get_attributes(inode_id).await {
+                    Ok(attributes) => locator(attributes, stripes).await,
+                    Err(error) => Err(error.to_string()),
+                },
+            })
+        };
+        self.run(request, reply, operation, move |reply, result| {
+            send_value(reply, buffer_bytes, &serde_json::to_vec(&result).expect("a JSON value has an encoding"));
+        });
+    }
+
+    /// `command` is the JSON of a [`Command`].
+    pub(super) fn run_command(&self, request: &Request, node: INodeNo, command: &[u8], reply: ReplyEmpty) {
+        let Ok(command) = serde_json::from_slice(command) else { return reply.error(Errno::EOPNOTSUPP) };
+        let (caller, inode_id) = (request.into(), InodeId(self.state.resolve_node(node).0));
+        let call = async move |state: Arc<MountState>| state.run_command(caller, inode_id, command).await;
+        self.call_client(request, reply, call, send_ok);
+    }
+}
