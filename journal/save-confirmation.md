@@ -37,4 +37,4 @@ Each mount has one more process.
 ## What remains
 
 - No process runs while the whole machine or control group is frozen. After it resumes, a mapping can be read before the guard runs.
-- The guard has [limits](page-guard-limits.md), and [keeps the old size](stopped-mount-keeps-old-size.md).
+- The guard has [limits](page-guard-limits.md), and later got a [fence for the size](design/size-fence.md).

@@ -22,6 +22,8 @@ use crate::replies::KernelAttributes;
 
 /// The kernel checks no permission for this namespace, and the mount stores nothing in it.
 const BARRIER_ATTRIBUTE_NAME: &str = "system.epochfs_barrier";
+/// The name in a barrier of the page guard, which keeps the inode lock until the size fence is removed.
+pub const FENCE_ATTRIBUTE_NAME: &str = "system.epochfs_fence";
 
 /// Unlisted names in the root directory, through which the mount reaches the kernel's inode of any open file.
 ///
@@ -128,6 +130,10 @@ pub fn build_alias_attributes(inode_id: InodeId, size: u64) -> FileAttr {
 pub fn send_barrier_through(descriptor: &OwnedFd) -> bool {
     let path = format!("/proc/self/fd/{}", descriptor.as_raw_fd());
     rustix::fs::removexattr(path, BARRIER_ATTRIBUTE_NAME) == Err(rustix::io::Errno::OPNOTSUPP)
+}
+
+pub fn send_fence_barrier(descriptor: &OwnedFd) {
+    rustix::fs::removexattr(format!("/proc/self/fd/{}", descriptor.as_raw_fd()), FENCE_ATTRIBUTE_NAME).ok();
 }
 
 async fn send_barrier(alias_path: PathBuf) -> rustix::io::Result<()> {

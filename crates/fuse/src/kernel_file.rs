@@ -5,9 +5,10 @@ mod own_descriptors;
 mod pages;
 mod probe;
 mod replies;
+mod size_fence;
 mod table;
 
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 
 use epochfs_client::LeaseGuard;
@@ -23,6 +24,7 @@ pub use self::own_descriptors::OWN_HANDLE;
 pub use self::pages::KernelCache;
 pub use self::probe::build_probe_time;
 pub use self::replies::EntryKind;
+use self::size_fence::FenceState;
 pub use self::table::KernelFiles;
 use crate::mount_state::MountState;
 use crate::open_file::OpenFile;
@@ -46,6 +48,7 @@ struct DriverState {
     unsent_reply_count: usize,
     /// Whether the kernel's inode belongs to an ended session, so that the node ID can name another one.
     is_detached: bool,
+    fence: FenceState,
 }
 
 pub struct KernelFile {
@@ -53,6 +56,8 @@ pub struct KernelFile {
     mount: Weak<MountState>,
     /// The locks of the file table and of the client library follow this one.
     state: Mutex<DriverState>,
+    /// Whether a running call can have read the size of a fence.
+    may_have_fence_size: AtomicBool,
     /// Each running call that needs a descriptor of the file has a receiver.
     descriptor_users: tokio::sync::watch::Sender<()>,
     pub padding: PagePadding,
@@ -112,11 +117,13 @@ impl KernelFile {
             thread_ids: [0; 2],
             unsent_reply_count: 0,
             is_detached: false,
+            fence: FenceState::new(&mount.guard_table),
         };
         Arc::new(Self {
             inode_id: InodeId(attributes.ino.0),
             mount: Arc::downgrade(mount),
             state: Mutex::new(state),
+            may_have_fence_size: AtomicBool::new(false),
             descriptor_users: Default::default(),
             padding: PagePadding::default(),
             seek_replies: PendingReplies::default(),
@@ -184,8 +191,10 @@ impl KernelFile {
     }
 
     /// Stops all kernel calls, because the session has ended.
-    pub fn detach(&self) {
-        self.state.lock().is_detached = true;
+    pub fn detach(self: &Arc<Self>) {
+        let state = &mut *self.state.lock();
+        state.is_detached = true;
+        self.mount.upgrade().inspect(|mount| self.read_fence_status(mount, state));
     }
 
     pub fn submit_request(self: &Arc<Self>, request: Request, thread_id: u32) -> Ticket {
@@ -210,10 +219,16 @@ impl KernelFile {
     /// Applies the client library's size and then `event`, and starts their actions.
     fn apply_event(self: &Arc<Self>, state: &mut DriverState, event: Event) {
         let Some(mount) = self.mount.upgrade() else { return };
+        self.read_fence_status(&mount, state);
+        self.run_state_machine(&mount, state, event);
+        self.publish_fence_conditions(&mount, state);
+    }
+
+    fn run_state_machine(self: &Arc<Self>, mount: &Arc<MountState>, state: &mut DriverState, event: Event) {
         let size = mount.files.find_known_size(self.inode_id).filter(|_| !state.is_detached);
         for event in size.map(Event::SizeLearned).into_iter().chain([event]) {
             for action in state.cache.handle_event(event) {
-                self.start_action(&mount, state, action);
+                self.start_action(mount, state, action);
             }
         }
     }

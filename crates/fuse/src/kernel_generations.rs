@@ -7,15 +7,12 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use epochfs_client::metadata::InodeId;
-use epochfs_types::MAX_FILE_SIZE_BYTES;
+use epochfs_kernel_cache::FENCE_SIZE_BYTES;
 use fuser::Generation;
 use parking_lot::RwLock;
 use rustc_hash::FxHashMap;
 
 use crate::mount_state::MountState;
-
-/// With this size, no read ends at the kernel's size without a request. An append still has room to send its request.
-const FENCE_SIZE_BYTES: u64 = MAX_FILE_SIZE_BYTES - (1 << 32);
 
 #[derive(Default)]
 struct InodeGeneration {
@@ -64,6 +61,7 @@ impl MountState {
             kernel_file.padding.wait_for_readers(FENCE_SIZE_BYTES, || kernel_file.has_page_reads()).await;
             kernel_file.wait_for_seeks(self).await;
             self.notify_size(inode_id, FENCE_SIZE_BYTES).await;
+            kernel_file.unlist_from_fence();
             self.files.detach_files(inode_id);
             self.kernel_files.detach_file(inode_id);
             let _generations_guard = self.generations.0.write();

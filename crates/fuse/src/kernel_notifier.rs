@@ -3,7 +3,7 @@
 use std::ffi::OsStr;
 use std::io;
 use std::ops::Range;
-use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
 use std::sync::{Arc, OnceLock};
 
@@ -49,27 +49,9 @@ impl KernelNotifier {
         }
     }
 
-    /// Raises the kernel's size of a file to at least `size`. It then blocks while the last page is locked.
-    ///
-    /// It sends `FUSE_NOTIFY_STORE` for the last byte, with a null pointer as the data. The kernel raises the size
-    /// first, and then fails to copy the byte, so no page changes. fuser can only send valid data.
-    ///
-    /// It returns false if the kernel has no copy of the inode.
-    #[allow(unsafe_code)]
+    /// See [`send_null_store`].
     pub fn raise_size(&self, inode_id: InodeId, size: u64) -> bool {
-        let Some(offset) = size.checked_sub(1) else { return true };
-        let header = encode_store_header(inode_id, offset);
-        let segments = [
-            libc::iovec { iov_base: header.as_ptr().cast_mut().cast(), iov_len: header.len() },
-            libc::iovec { iov_base: std::ptr::null_mut(), iov_len: 1 },
-        ];
-        // SAFETY: the kernel only reads the segments, and reports an unmapped one as `EFAULT`.
-        let result = unsafe { libc::writev(self.get_connection().1.as_raw_fd(), segments.as_ptr(), 2) };
-        let error = io::Error::last_os_error();
-        if result < 0 && !matches!(error.raw_os_error(), Some(libc::EFAULT | libc::ENOENT)) {
-            tracing::warn!(%inode_id, size, %error, "cannot raise the kernel's file size");
-        }
-        result >= 0 || error.raw_os_error() == Some(libc::EFAULT)
+        send_null_store(self.get_connection().1.as_fd(), inode_id, size)
     }
 
     /// Makes the kernel discard an inode's attributes. It does not block, because it drops no page.
@@ -116,6 +98,29 @@ impl MountState {
             }
         }
     }
+}
+
+/// Raises the kernel's size of a file to at least `size`. It then blocks while the last page is locked.
+///
+/// It sends `FUSE_NOTIFY_STORE` for the last byte, with a null pointer as the data. The kernel raises the size
+/// first, and then fails to copy the byte, so no page changes. fuser can only send valid data.
+///
+/// It returns false if the kernel has no copy of the inode.
+#[allow(unsafe_code)]
+pub fn send_null_store(device: BorrowedFd, inode_id: InodeId, size: u64) -> bool {
+    let Some(offset) = size.checked_sub(1) else { return true };
+    let header = encode_store_header(inode_id, offset);
+    let segments = [
+        libc::iovec { iov_base: header.as_ptr().cast_mut().cast(), iov_len: header.len() },
+        libc::iovec { iov_base: std::ptr::null_mut(), iov_len: 1 },
+    ];
+    // SAFETY: the kernel only reads the segments, and reports an unmapped one as `EFAULT`.
+    let result = unsafe { libc::writev(device.as_raw_fd(), segments.as_ptr(), 2) };
+    let error = io::Error::last_os_error();
+    if result < 0 && !matches!(error.raw_os_error(), Some(libc::EFAULT | libc::ENOENT)) {
+        tracing::warn!(%inode_id, size, %error, "cannot raise the kernel's file size");
+    }
+    result >= 0 || error.raw_os_error() == Some(libc::EFAULT)
 }
 
 /// Returns the `fuse_out_header` and `fuse_notify_store_out` of a store of one byte at `offset`.

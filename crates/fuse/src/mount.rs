@@ -146,7 +146,10 @@ impl Mount {
         }
         let tasks = [spawn_owned(state.clone().publish_deadlines()), spawn_owned(state.clone().record_open_files())];
         let guard_descriptors = [session.as_fd(), state.guard_table.get_descriptor()];
-        let start_watchdog = |id| Watchdog::start(id, options.page_guard_command.clone(), guard_descriptors);
+        let start_watchdog = |id| {
+            state.path_descriptors.get_device().inspect(|device| state.guard_table.set_device(*device));
+            Watchdog::start(id, options.page_guard_command.clone(), guard_descriptors)
+        };
         let watchdog = state.path_descriptors.identify_mount().and_then(start_watchdog).inspect_err(|error| {
             tracing::warn!(%error, "cannot start the watchdog: if this process is killed, calls can hang until `umount -f`, \
                 and if it is evicted while stopped or cut off, mappings can return old data");

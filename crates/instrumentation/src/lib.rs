@@ -179,6 +179,8 @@ pub enum Safeguard {
     UnchangedKernelSize,
     /// The kernel's size does not change until it shows the stamp of the last forced reply.
     ReplyStamp,
+    /// The last page and `SEEK_END` wait until the size of the page guard's fence is lowered.
+    SizeFence,
     /// On a kernel whose invalidation does not wait for the writes of pages, a null read does.
     NullRead,
     /// Before feature version 4, another client's save waits until the watched pages are dropped.

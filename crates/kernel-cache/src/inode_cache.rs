@@ -11,6 +11,7 @@ mod tests;
 
 use std::ops::{Range, RangeInclusive};
 
+use epochfs_instrumentation::{Safeguard, is_safeguard_enabled};
 use rangemap::RangeSet;
 
 use self::changes::{Change, Stage};
@@ -118,6 +119,19 @@ impl InodeCache {
         self.kernel_size.has_unconfirmed_reply()
     }
 
+    /// Returns whether the kernel can have [`crate::FENCE_SIZE_BYTES`].
+    pub fn is_fenced(&self) -> bool {
+        self.kernel_size.is_fenced()
+    }
+
+    /// Returns the offset from which the page guard must drop the pages before it raises the size. The higher size would
+    /// turn the padding of the last page into data, and cannot be lowered while the kernel waits to discard a page.
+    pub fn find_tail_offset(&self) -> Option<u64> {
+        let offset = self.file_size.min(self.kernel_size.get_min_size());
+        let is_discarding = self.kernel_size.find_discard_offset().is_some() || self.kernel_size.punch.is_some();
+        (is_discarding || self.has_fetched_pages(offset..u64::MAX)).then_some(offset)
+    }
+
     /// Applies `event`, and returns the actions that the driver must start, in their order.
     pub fn handle_event(&mut self, event: Event) -> Vec<Action> {
         if event == Event::SizeLearned(self.file_size) {
@@ -131,8 +145,14 @@ impl InodeCache {
                 | self.advance_lease(&mut needs)
                 | self.advance_page_drop()
                 | self.advance_waiters(&mut needs);
+            needs.fence_query = self.is_open() || !self.waiters.is_empty();
+            needs.fence_removal = needs.fence_query && self.is_fenced() && self.may_lower_size();
             // The changes that have made way for a lowering continue once no request needs it.
-            if !has_progress && (needs.lowering || !std::mem::take(&mut self.kernel_size.is_lowering_contended)) {
+            if !has_progress
+                && (needs.lowering
+                    || needs.fence_removal
+                    || !std::mem::take(&mut self.kernel_size.is_lowering_contended))
+            {
                 break needs;
             }
         };
@@ -173,6 +193,10 @@ impl InodeCache {
                 self.refuse_held_reads();
             }
             Event::LeaseRecalled => self.lease.iter_mut().for_each(|lease| lease.is_ending = true),
+            Event::FenceStarted if is_safeguard_enabled(Safeguard::SizeFence) => self.kernel_size.start_fence(),
+            Event::FenceStarted => {}
+            Event::FenceEnded => self.kernel_size.end_fence(),
+            Event::PagesFetched(id) => self.record_fetch(id),
             Event::CallFinished(id, result) => {
                 self.page_drop.iter_mut().for_each(|page_drop| page_drop.finish_call(id));
                 self.is_kernel_unreachable =

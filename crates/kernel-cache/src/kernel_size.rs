@@ -1,10 +1,13 @@
 //! Tracks the kernel's size of the file, and runs the calls that observe, raise and lower it.
 
+mod fence;
+
 use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
 use epochfs_instrumentation::{Safeguard, is_safeguard_enabled, record_coverage};
 
+use self::fence::Fence;
 use crate::outbox::Outbox;
 use crate::size_history::SizeHistory;
 use crate::{CallId, CallResult, CallerId, KernelCall, ReplyPlan, Stamp, TimerId};
@@ -25,6 +28,10 @@ pub struct SizeNeeds {
     pub completion: bool,
     /// The kernel must have cleared the range of the last hole punch.
     pub punch_completion: bool,
+    /// It must be known whether the kernel still has the size of a fence that has ended.
+    pub fence_query: bool,
+    /// That size must be lowered.
+    pub fence_removal: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -96,6 +103,7 @@ pub struct KernelSize {
     pub punch: Option<UnappliedPunch>,
     reply: Option<ForcedReply>,
     lowering: Option<Lowering>,
+    fence: Option<Fence>,
     raise: Option<(CallId, u64)>,
     query: Probe,
     refresh: Probe,
@@ -117,6 +125,7 @@ impl KernelSize {
             punch: None,
             reply: None,
             lowering: None,
+            fence: None,
             raise: None,
             query: None,
             refresh: None,
@@ -142,7 +151,8 @@ impl KernelSize {
     }
 
     pub fn find_exact_size(&self) -> Option<u64> {
-        (self.min_size == self.max_size && self.raise.is_none() && self.is_adopted()).then_some(self.min_size)
+        (self.min_size == self.max_size && self.raise.is_none() && self.is_adopted() && !self.is_fenced())
+            .then_some(self.min_size)
     }
 
     pub fn is_raising(&self) -> bool {
@@ -208,6 +218,7 @@ impl KernelSize {
     fn record_adoption(&mut self, size: u64, file_size: u64) {
         self.write.iter_mut().for_each(|write| write.may_be_replaced |= size < write.end_offset);
         self.record_size(size, file_size);
+        self.outdate_fence_size();
     }
 
     /// Records a request under the inode lock. That of a write can belong to the call of the previous one.
@@ -300,7 +311,7 @@ impl KernelSize {
             && self.refresh.is_some()
             && self.is_complete()
             && !self.is_raising()
-            && self.min_size > file_size)
+            && (self.min_size > file_size || self.has_removable_fence()))
         {
             return ReplyPlan { size: self.min_size, stamp: None, is_discarded: true };
         }
@@ -313,7 +324,11 @@ impl KernelSize {
 
     /// Starts the calls that `needs` require, unless they are running.
     pub fn start_calls(&mut self, needs: SizeNeeds, file_size: u64, outbox: &mut Outbox) {
-        let needs_completion = needs.completion || needs.raise || needs.lowering;
+        if needs.fence_query {
+            self.query_fence(outbox);
+        }
+        let needs_removal = needs.fence_removal && self.has_removable_fence();
+        let needs_completion = needs.completion || needs.raise || needs.lowering || needs_removal;
         let needs_adoption = needs.adoption || needs_completion;
         if !needs_adoption && !needs.punch_completion {
             self.retry_delay = FIRST_RETRY_DELAY;
@@ -347,15 +362,18 @@ impl KernelSize {
                 _ => {}
             }
         } else if let Some(lowering) = &self.lowering {
-            if !lowering.is_adopted && needs.adoption {
+            if !lowering.is_adopted && (needs.adoption || needs_removal) {
                 start_probe(&mut self.query, KernelCall::ReadStamp, None);
             }
         } else if self.raise.is_some() {
+        } else if needs_removal {
+            start_probe(&mut self.refresh, KernelCall::Refresh, None);
         } else if needs.raise && self.min_size < file_size {
             self.max_size = self.max_size.max(file_size);
             self.history.insert(file_size);
             self.version += 1;
             self.raise = Some((outbox.start_call(KernelCall::RaiseSize(file_size), None), file_size));
+        } else if self.fence.is_some() {
         } else if needs.lowering && self.min_size > file_size {
             start_probe(&mut self.refresh, KernelCall::Refresh, None);
         } else if needs.lowering && self.max_size > file_size && self.refresh.is_none() {
@@ -371,6 +389,9 @@ impl KernelSize {
             }
             return result == CallResult::Done;
         }
+        if self.finish_fence_query(id, result, file_size) {
+            return result != CallResult::Failed;
+        }
         let is_refresh = self.refresh.is_some_and(|(refresh_id, _)| refresh_id == id);
         let probes = [&mut self.query, &mut self.refresh, &mut self.barrier];
         let Some((_, version)) = probes.into_iter().find_map(|probe| probe.take_if(|(other_id, _)| *other_id == id))
@@ -379,7 +400,7 @@ impl KernelSize {
         };
         let is_current = version == self.version;
         let has_progress = match result {
-            CallResult::Size(size) if is_current && self.is_complete() => {
+            CallResult::Size(size) if is_current && self.is_complete() && !self.is_fenced() => {
                 self.record_size(size, file_size);
                 true
             }
@@ -394,6 +415,10 @@ impl KernelSize {
         if is_refresh {
             if let Some(lowering) = self.lowering.take() {
                 self.is_lowering_contended = !lowering.is_adopted;
+            }
+            // Without a stamp, the mount cannot reach the inode, or that belongs to an ended session.
+            if !matches!(result, CallResult::Stamp(_)) {
+                self.outdate_fence_size();
             }
             self.reply.iter_mut().for_each(|reply| reply.is_stalled |= is_current && reply.is_adopted);
         }
@@ -430,5 +455,6 @@ impl KernelSize {
 
     pub fn handle_timer(&mut self, id: TimerId) {
         self.retry_timer.take_if(|timer_id| *timer_id == id);
+        self.handle_fence_timer(id);
     }
 }

@@ -12,6 +12,7 @@
 //!    allocation, a write and the mount's own calls change that size.
 //! 6. After a reply that the kernel adopts however late, the size does not change until the kernel has adopted it.
 //! 7. The size does not rise while the kernel can still discard pages because it has adopted another one.
+//! 8. While the kernel can have [`FENCE_SIZE_BYTES`], neither the last page nor a `SEEK_END` is answered.
 //!
 //! Neither the release of a lease nor a [`Request::SizeUpdate`] waits for a lease or for a held read, so mounts cannot
 //! wait for each other in a cycle.

@@ -22,6 +22,9 @@ pub struct CallerId(pub u32);
 /// The number of different stamps. One fits into the nanoseconds of a time.
 pub const STAMP_COUNT: u64 = 1_000_000_000;
 
+/// With this size, no read ends at the kernel's size without a request. An append still has room to send its request.
+pub const FENCE_SIZE_BYTES: u64 = epochfs_types::MAX_FILE_SIZE_BYTES - (1 << 32);
+
 /// A number below [`STAMP_COUNT`] in a reply's access time. The kernel shows it once it has adopted that reply.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Stamp(pub u64);
@@ -96,6 +99,8 @@ pub enum Request {
     OwnAttributes,
     /// Gives the kernel the file's size, for another mount's announcement. It waits for no lease.
     SizeUpdate,
+    /// Waits until the kernel no longer has [`FENCE_SIZE_BYTES`]. Its caller holds the inode lock.
+    FenceRemoval,
 }
 
 /// What an admitted request may do.
@@ -211,6 +216,12 @@ pub enum Event {
     LeaseRefused,
     /// Another client waits for the lease.
     LeaseRecalled,
+    /// From now on, the page guard can raise the kernel's size to [`FENCE_SIZE_BYTES`], because the session can end.
+    FenceStarted,
+    /// The guard has finished and the session is renewed, so that size may be lowered.
+    FenceEnded,
+    /// An admitted page read has its data. If it is short and [`crate::InodeCache::is_fenced`], it must be requested again.
+    PagesFetched(RequestId),
     /// A kernel call has ended.
     CallFinished(CallId, CallResult),
     /// A timer has expired.

@@ -46,6 +46,7 @@ pub const SAFEGUARDS: &[Safeguard] = &[
     Safeguard::DropBeforeChange,
     Safeguard::UnchangedKernelSize,
     Safeguard::ReplyStamp,
+    Safeguard::SizeFence,
     Safeguard::NullRead,
     Safeguard::WatchRecall,
     Safeguard::PageComparison,

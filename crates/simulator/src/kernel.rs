@@ -7,6 +7,7 @@ mod driver;
 pub mod history;
 mod own_calls;
 mod page_cache;
+mod size_fence;
 mod system_calls;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -52,6 +53,8 @@ struct State {
     /// A reply is ignored if this has risen since its request.
     attribute_version: u64,
     stamp: Option<Stamp>,
+    /// The number of page reads whose replies are on their way.
+    answered_read_count: usize,
 }
 
 impl State {

@@ -47,3 +47,8 @@ fn save_that_leaves_watched_pages_is_detected() {
 fn write_of_a_whole_watched_page_is_detected() {
     require_failure(Safeguard::PageComparison, "mappings_before_the_upgrade", "wrong data");
 }
+
+#[test]
+fn unnoticed_size_fence_is_detected() {
+    require_failure(Safeguard::SizeFence, "size_fences_on_model_kernels", "unexpected size");
+}

@@ -8,7 +8,6 @@ import multiprocessing
 import os
 import signal
 
-import pytest
 from harness.cluster import get_mount_path, signal_nodes, start_cluster
 from harness.environment import IS_CONTROL, KIB
 from harness.files import write_file
@@ -55,6 +54,5 @@ def test_killed_mount_drops_its_pages():
     check_read_after_save(signal.SIGKILL, READ_OFFSET, read_mapping)
 
 
-@pytest.mark.xfail(reason="known issue")
 def test_stopped_mount_keeps_old_size():
     check_read_after_save(signal.SIGSTOP, FILE_BYTES, lambda pipe, file, _: os.sendfile(pipe, file, FILE_BYTES, 4))

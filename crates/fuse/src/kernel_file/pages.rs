@@ -65,6 +65,22 @@ impl MountState {
         range: Range<u64>,
         thread_id: u32,
     ) -> Result<(Vec<Bytes>, PageReadGuard), Errno> {
+        loop {
+            let (chunks, guard) = self.fetch_pages(open_file, range.clone(), thread_id).await?;
+            let file = &open_file.get_inode().kernel_file;
+            file.send_event(Event::PagesFetched(guard.ticket.id.expect("the read is running")));
+            if get_total_length(&chunks) == range.end - range.start || !file.state.lock().cache.is_fenced() {
+                return Ok((chunks, guard));
+            }
+        }
+    }
+
+    async fn fetch_pages(
+        self: &Arc<Self>,
+        open_file: &OpenFile,
+        range: Range<u64>,
+        thread_id: u32,
+    ) -> Result<(Vec<Bytes>, PageReadGuard), Errno> {
         let (file, inode) = (open_file.get_file(), open_file.get_inode());
         let read_count = self.kernel_files.page_read_count.fetch_add(1, Ordering::Relaxed);
         let ticket = inode.kernel_file.submit_request(Request::PageRead(range.clone()), thread_id);
@@ -79,7 +95,7 @@ impl MountState {
             };
             let guard_slot = inode.guard_slot.get_or_init(|| {
                 self.files.record_first_page_read(file.get_inode());
-                self.guard_table.insert_inode(file.get_inode())
+                self.guard_table.allocate_slot(file.get_inode())
             });
             guard_slot.record_read(range.clone());
             let length = size_limit.min(range.end).saturating_sub(range.start);

@@ -175,8 +175,14 @@ impl MountState {
     ) -> Result<(), Errno> {
         let inode_id = InodeId(attributes.ino.0);
         let Some(file) = self.kernel_files.find_file(inode_id) else { return Ok(()) };
-        let ticket = file.submit_reply(Request::Attributes { size: attributes.size, is_seek }, thread_id, attributes);
-        if matches!(ticket.finish().await?, Permit::Reply(ReplyPlan { is_discarded: true, .. })) {
+        let permit = loop {
+            let request = Request::Attributes { size: attributes.size, is_seek };
+            let permit = file.submit_reply(request, thread_id, attributes).finish().await?;
+            if !is_seek || file.try_begin_seek() {
+                break permit;
+            }
+        };
+        if matches!(permit, Permit::Reply(ReplyPlan { is_discarded: true, .. })) {
             self.notifier.invalidate_attributes(inode_id);
         }
         Ok(())

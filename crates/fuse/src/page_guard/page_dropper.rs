@@ -13,7 +13,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::time::{Duration, Instant};
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use rustix::param::page_size;
 
 use super::split_page_range;
@@ -43,9 +43,9 @@ pub struct PageDropper {
 }
 
 impl PageDropper {
-    pub fn new(device: File) -> Self {
+    pub fn new(device: Arc<File>) -> Self {
         Self {
-            device: Arc::new(device),
+            device,
             last_id: 0,
             notifications: FxHashMap::default(),
             unstarted_count: Arc::default(),
@@ -69,6 +69,20 @@ impl PageDropper {
             }
         }
         true
+    }
+
+    /// Drops the pages of each inode of `tails` from its offset on. Returns the IDs of the inodes for which that stalls.
+    pub fn drop_tails(&mut self, tails: impl Iterator<Item = [u64; 2]>) -> FxHashSet<u64> {
+        while self.receive_completion(Duration::ZERO).is_some() {}
+        let [page_bytes, end_index] = [page_size() as u64, i64::MAX as u64 / page_size() as u64];
+        let ranges = Vec::from_iter(tails.map(|[inode_id, offset]| (inode_id, offset / page_bytes..end_index)));
+        let list_running_ranges = |dropper: &Self| FxHashSet::from_iter(dropper.notifications.values().cloned());
+        let running_ranges = list_running_ranges(self);
+        let new_ranges = ranges.iter().filter(|range| !running_ranges.contains(range)).cloned().collect();
+        let have_all_started = self.run_notifications(new_ranges, read_max_thread_count()).is_some();
+        let running_ranges = list_running_ranges(self);
+        let stalled_ranges = ranges.into_iter().filter(|range| !have_all_started || running_ranges.contains(range));
+        stalled_ranges.map(|(inode_id, _)| inode_id).collect()
     }
 
     /// Returns the ranges of `files` between the pages that have their own stalled notifications.

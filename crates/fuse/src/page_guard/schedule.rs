@@ -1,4 +1,4 @@
-//! Decides when the page guard drops the pages. This module does no I/O and reads no clock.
+//! Decides when the page guard drops the pages and fences the sizes. This module does no I/O and reads no clock.
 //!
 //! The session can end at the deadline of its lease, so a drop starts early enough to finish before that.
 
@@ -9,6 +9,7 @@ const BASE_DROP_TIME: Duration = Duration::from_secs(1);
 const DROP_TIME_PER_PAGE: Duration = Duration::from_micros(1);
 /// The time for a notification that needs its own thread, as for each file and each dirty page.
 const DROP_TIME_PER_THREAD: Duration = Duration::from_micros(250);
+const FENCE_TIME_PER_FILE: Duration = Duration::from_micros(10);
 /// Number of pages that are assumed to need a thread. More would make a mount drop its pages between two renewals.
 const MAX_DIRTY_PAGE_COUNT: u32 = 8192;
 
@@ -46,6 +47,24 @@ impl DropSchedule {
         if status.deadline <= start_time {
             self.handled_deadline = status.deadline;
         }
+    }
+}
+
+#[derive(Default)]
+pub struct FenceSchedule {
+    deadline: Duration,
+    /// The rest of the lease when `deadline` was first seen.
+    lease_time: Duration,
+}
+
+impl FenceSchedule {
+    /// Returns the time at which the fence of `file_count` files starts. A short lease gets no fence between two renewals.
+    pub fn get_start_time(&mut self, deadline: Duration, file_count: usize, now: Duration) -> Duration {
+        if deadline != self.deadline {
+            *self = Self { deadline, lease_time: deadline.saturating_sub(now) };
+        }
+        let fence_time = BASE_DROP_TIME + FENCE_TIME_PER_FILE * u32::try_from(file_count).unwrap_or(u32::MAX);
+        deadline - fence_time.min(self.lease_time / 4)
     }
 }
 

@@ -131,7 +131,11 @@ impl InodeCache {
                     self.outbox.actions.push(Action::Admit(change.id, Permit::Proceed));
                 }
                 // The kernel waits for the held reads after the reply, and the size cannot rise until then.
-                Stage::Applied if !self.kernel_size.is_raising() && !self.has_reads_without_lease() => {
+                Stage::Applied
+                    if !self.kernel_size.is_raising()
+                        && !self.kernel_size.is_fence_required()
+                        && !self.has_reads_without_lease() =>
+                {
                     let Change { id, caller, .. } = self.changes.remove(index);
                     let (size, kind) = (self.file_size, ReplyKind::Truncation);
                     let plan = self.kernel_size.plan_forced_reply(size, kind, (caller, true), &mut self.outbox);

@@ -16,6 +16,8 @@ pub(super) struct PageRead {
     range: Range<u64>,
     arrival_index: u64,
     is_admitted: bool,
+    /// Whether its reply can have been sent.
+    is_fetched: bool,
 }
 
 impl PageRead {
@@ -44,7 +46,13 @@ impl InodeCache {
         // The kernel reads a page only if it has none, and after the writes of the former one.
         self.cached_pages.remove(range.clone());
         self.page_drop.iter_mut().for_each(|page_drop| page_drop.exclude_read(&range));
-        self.reads.push(PageRead { id, range, arrival_index: self.arrival_count, is_admitted: false });
+        self.reads.push(PageRead {
+            id,
+            range,
+            arrival_index: self.arrival_count,
+            is_admitted: false,
+            is_fetched: false,
+        });
     }
 
     pub(super) fn finish_read(&mut self, id: RequestId) {
@@ -53,6 +61,18 @@ impl InodeCache {
         {
             lease.start_turn(&mut self.outbox);
         }
+    }
+
+    pub(super) fn record_fetch(&mut self, id: RequestId) {
+        self.reads.iter_mut().for_each(|read| read.is_fetched |= read.id == id);
+    }
+
+    /// Returns whether the kernel can have data in a page of `range`.
+    pub(super) fn has_fetched_pages(&self, range: Range<u64>) -> bool {
+        self.cached_pages.overlapping(&range).any(|pages| {
+            let (start, end) = (pages.start.max(range.start), pages.end);
+            !self.reads.iter().any(|read| !read.is_fetched && read.range.start <= start && end <= read.range.end)
+        })
     }
 
     pub(super) fn refuse_held_reads(&mut self) {
@@ -116,6 +136,12 @@ impl InodeCache {
         if !kernel_size.is_adopted() {
             needs.adoption = true;
             return Decision::Hold;
+        }
+        // A short reply is padded with zeros, which the size of a fence would turn into data.
+        if kernel_size.is_fenced() && range.end >= file_size.min(kernel_size.get_min_size()) {
+            let is_blocked = kernel_size.is_discard_stalled() || kernel_size.punch.is_some();
+            needs.completion |= !kernel_size.is_fence_required();
+            return if is_blocked && kernel_size.is_fence_overdue() { Decision::Refuse } else { Decision::Hold };
         }
         let punch = kernel_size.punch.as_ref().filter(|punch| overlaps(&punch.range, range));
         let may_be_cleared = punch.is_some_and(|punch| !punch.is_leased);

@@ -57,6 +57,9 @@ impl InodeCache {
         !self.has_reads_without_lease()
             && self.lease.as_ref().is_none_or(|lease| !lease.is_dropping)
             && !self.changes.iter().any(|change| change.locks_size())
+            && !self.kernel_size.is_fence_required()
+            // The removal of a fence gives the kernel the file's size, which can exceed its former one.
+            && (!self.is_fenced() || self.may_raise_size())
     }
 
     pub(super) fn advance_waiters(&mut self, needs: &mut SizeNeeds) -> bool {
@@ -77,7 +80,15 @@ impl InodeCache {
     /// Returns `None` if `waiter` must wait.
     fn decide_waiter(&mut self, waiter: &Waiter, needs: &mut SizeNeeds) -> Option<Result<Permit, Refusal>> {
         let is_lease_ending = self.lease.as_ref().is_some_and(|lease| lease.is_ending);
+        let awaits_fence_removal = self.is_fenced() && !self.kernel_size.is_fence_overdue();
         let may_proceed = match waiter.request {
+            Request::FenceRemoval => !awaits_fence_removal,
+            // An append would take its offset from the fence.
+            Request::Open { is_writable: true } if awaits_fence_removal => false,
+            Request::Attributes { is_seek: true, .. } if self.is_fenced() => false,
+            // The kernel would adopt the reply's size.
+            Request::ForcedReply { .. } if self.kernel_size.is_fence_required() => false,
+            Request::Attributes { .. } if self.kernel_size.is_fence_required() && !waiter.is_expired => false,
             Request::TruncationNotice => !is_lease_ending || self.kernel_size.needs_barrier(),
             Request::LeaseEnd => !is_lease_ending,
             // The library's close waits for the lease, if it needs the closed descriptor.
@@ -129,7 +140,7 @@ impl InodeCache {
 
     /// Returns whether the kernel's size is raised, and is lowered unless that must wait for a lease or a change.
     fn is_size_current(&self, waiter: &Waiter, needs: &mut SizeNeeds) -> bool {
-        let is_too_high = self.kernel_size.get_max_size() > self.file_size;
+        let is_too_high = self.kernel_size.get_max_size() > self.file_size || self.is_fenced();
         // The lease is released, or the read is served, without another mount.
         let must_lower = is_too_high && self.may_lower_size() && !self.must_give_up(waiter);
         (needs.lowering, needs.adoption) = (needs.lowering | must_lower, needs.adoption | must_lower);

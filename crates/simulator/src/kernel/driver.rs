@@ -84,6 +84,18 @@ impl Driver {
         format!("{:?}", self.state.lock().cache)
     }
 
+    pub fn is_fenced(&self) -> bool {
+        self.state.lock().cache.is_fenced()
+    }
+
+    pub fn find_tail_offset(&self) -> Option<u64> {
+        self.state.lock().cache.find_tail_offset()
+    }
+
+    pub async fn wait_for_fence_removal(&self) {
+        self.send_request(Request::FenceRemoval, None).await;
+    }
+
     fn get_kernel(&self) -> Arc<Kernel> {
         self.kernel.upgrade().expect("the kernel owns its driver")
     }
@@ -199,8 +211,10 @@ impl Driver {
     pub async fn sync_file(&self, descriptor: &Descriptor) {
         self.send_event(Event::InodeLocked);
         let (sizes, size) = (self.state.lock().cache.get_kernel_sizes(), self.get_kernel().state.lock().size);
-        assert!(sizes.contains(&size), "unexpected size: the kernel has {size}, and the mount expects {sizes:?}");
-        assert!(self.state.lock().cache.may_have_had_size(size), "unexpected size: the history lacks {size}");
+        if !self.is_fenced() {
+            assert!(sizes.contains(&size), "unexpected size: the kernel has {size}, and the mount expects {sizes:?}");
+            assert!(self.state.lock().cache.may_have_had_size(size), "unexpected size: the history lacks {size}");
+        }
         descriptor.file.sync().await.expect(NO_ERRORS);
     }
 
@@ -267,8 +281,10 @@ impl Driver {
             let guard = self.state.lock().lease_guard.clone();
             let guard = guard.unwrap_or_else(|| panic!("page without a lease: the read of {range:?} is answered"));
             guard.record_pages(range.clone(), &[data.clone().into()]);
+            self.send_event(Event::PagesFetched(id));
+            let meets_fence = end_offset < range.end && self.is_fenced();
             self.send_event(Event::Finished(id));
-            if !guard.is_watch() || range.start + data.len() as u64 == end_offset {
+            if !meets_fence && (!guard.is_watch() || range.start + data.len() as u64 == end_offset) {
                 return data;
             }
         }

@@ -152,8 +152,10 @@ impl Kernel {
             (indexes.start * PAGE_BYTES..indexes.end * PAGE_BYTES, self.state.lock().attribute_version);
         self.pause_thread().await;
         let mut data = self.driver.read_pages(descriptor, range.clone(), caller).await;
+        self.state.lock().answered_read_count += 1;
         self.pause_thread().await;
         self.update_state(|state| {
+            state.answered_read_count -= 1;
             let end_offset = range.start + data.len() as u64;
             // `fuse_short_read`.
             if end_offset < range.end.min(state.size) && version == state.attribute_version && !state.is_size_unstable {

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use epochfs_kernel_cache::{CallerId, ChangeKind, ReplyPlan};
+use epochfs_kernel_cache::{CallerId, ChangeKind, Event, FENCE_SIZE_BYTES, ReplyPlan};
 use epochfs_runtime::spawn;
 
 use super::{Descriptor, Kernel, WORD_BYTES, get_page_indexes};
@@ -166,6 +166,12 @@ impl Kernel {
     ) -> u64 {
         let _inode_guard = self.inode_lock.lock().await;
         let kind = if offset.is_some() { ChangeKind::Write } else { ChangeKind::Append };
+        // The mount refuses such an append, and its caller repeats it.
+        while offset.is_none() && self.state.lock().size == FENCE_SIZE_BYTES && self.driver.is_fenced() {
+            self.driver.send_event(Event::InodeLocked);
+            self.driver.wait_for_fence_removal().await;
+            self.pause_thread().await;
+        }
         let offset = offset.unwrap_or_else(|| self.state.lock().size);
         let range = offset..offset + data.len() as u64;
         self.write_dirty_pages(&range).await;

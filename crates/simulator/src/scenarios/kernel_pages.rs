@@ -6,7 +6,7 @@ use std::time::Duration;
 use epochfs_client::OpenOptions;
 use epochfs_kernel_cache::CallerId;
 use futures::FutureExt;
-use futures::future::{join, join_all};
+use futures::future::{join_all, join3};
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
@@ -215,6 +215,15 @@ impl Thread {
 
 /// Each seed enables its own mix of operations. Clients pause briefly, and no call may fail.
 pub(super) async fn mappings_on_model_kernels(injector: Arc<Injector>) {
+    run_workload(injector, false).await;
+}
+
+/// The same, while page guards fence the kernels' sizes, and the sessions are then renewed.
+pub(super) async fn size_fences_on_model_kernels(injector: Arc<Injector>) {
+    run_workload(injector, true).await;
+}
+
+async fn run_workload(injector: Arc<Injector>, has_fences: bool) {
     let cluster = injector.cluster.clone();
     let (world, mut kernels) = (&cluster.world, Vec::new());
     for node in cluster.list_nodes(&[NodeKind::Client]) {
@@ -252,7 +261,13 @@ pub(super) async fn mappings_on_model_kernels(injector: Arc<Injector>) {
             injector.pause_node(&cluster.draw_node(&[NodeKind::Client]), world.draw_duration(1000)).await;
         }
     };
-    join(runs.clone(), pause_clients).await;
+    let fence_sizes = async |(node, kernel): &(Arc<Node>, Arc<Kernel>)| {
+        while has_fences && timeout(Duration::from_millis(world.draw_value(0..3000)), runs.clone()).await.is_err() {
+            let (kernel, duration) = (kernel.clone(), world.draw_duration(500));
+            node.run_client(move |_| async move { kernel.fence_size(duration).await }).await;
+        }
+    };
+    join3(runs.clone(), pause_clients, join_all(workload.kernels.iter().map(fence_sizes))).await;
 
     let thread = build_thread(0, 0);
     let read_file = async move {
