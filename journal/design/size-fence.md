@@ -47,3 +47,6 @@ because its padding would become data in every pause. A mount that is stopped be
 `SEEK_END` has the same effect.
 
 **Tests.** `test_stopped_mount_keeps_old_size`, `test_size_fence.py`, and the scenario `size_fences_on_model_kernels`.
+
+One of 1,050 seeds of that scenario failed (591), without a fence nearby: a store that raced with a truncation landed in the padding of the last page.
+A `stat` during the next growing `ftruncate` raised the size first, so the kernel kept that page. mmap(2) documents such bytes under BUGS for local file systems too.
