@@ -18,7 +18,7 @@ fn write_to_the_sector_of_a_saved_payload_is_detected() {
 
 #[test]
 fn destroyed_database_header_is_detected() {
-    require_failure(Safeguard::HeaderCopy, "power_losses_during_small_writes", "cannot open raft-");
+    require_failure(Safeguard::HeaderCopy, "power_losses_during_database_commits", "cannot open raft-");
 }
 
 #[test]

@@ -19,9 +19,18 @@ pub(super) fn adjust_settings(settings: &mut Settings) {
     (settings.store.capacity_bytes, settings.actor_counts.appends) = (Some(LARGE_CAPACITY_BYTES), 2);
 }
 
-/// Each node loses power again and again, directly before a disk operation. That damages no copy of any data, and every
-/// member of a service starts again.
+/// Power losses of storage servers damage no copy of any data.
 pub(super) async fn power_losses_during_small_writes(injector: Arc<Injector>) {
+    run_power_losses(&injector, &[NodeKind::Storage]).await;
+}
+
+/// Every member of a service starts again after its power losses.
+pub(super) async fn power_losses_during_database_commits(injector: Arc<Injector>) {
+    run_power_losses(&injector, &[NodeKind::Map, NodeKind::Metadata]).await;
+}
+
+/// Cuts the power of each node of `kinds` repeatedly, directly before a disk operation, and then reads every copy.
+async fn run_power_losses(injector: &Injector, kinds: &[NodeKind]) {
     let cluster = &injector.cluster;
     cluster.permit_error(libc::EIO);
     let end_time = Instant::now() + 2 * FAULT_PERIOD;
@@ -37,7 +46,6 @@ pub(super) async fn power_losses_during_small_writes(injector: Arc<Injector>) {
             sleep(Duration::from_millis(10)).await;
         }
     };
-    let kinds = cluster.world.draw_option([&[NodeKind::Storage][..], &[NodeKind::Map, NodeKind::Metadata]]);
     join_all(cluster.list_nodes(kinds).into_iter().map(cut_power_repeatedly)).await;
     injector.operator.wait_until_clean().await;
     // It reads every copy. The copies may differ, because the workloads still write.
