@@ -3,6 +3,7 @@
 mod conversion;
 mod map;
 mod read;
+mod rebuild;
 mod release;
 mod rule;
 mod state;

@@ -6,8 +6,13 @@ use epochfs_model::coded::{Rule, run_walks};
 #[test]
 fn walks_with_all_rules_find_no_violation() {
     let statistics = run_walks(0..5000, None).unwrap();
-    let counts =
-        [statistics.coded_commit_count, statistics.conversion_count, statistics.release_count, statistics.drain_count];
+    let counts = [
+        statistics.coded_commit_count,
+        statistics.conversion_count,
+        statistics.rebuild_count,
+        statistics.release_count,
+        statistics.drain_count,
+    ];
     assert!(counts.iter().all(|&count| count > 2000), "{statistics:?}");
 }
 

@@ -75,7 +75,11 @@ impl State {
             .evidence
             .extend(inventory.entries.iter().map(|&(key, is_valid)| ((holder_index, key), (incarnation, is_valid))));
         inventory.entries.retain(|(key, _)| {
-            !primary.iter_live_descriptors(rules).any(|(_, record)| record.names_fragment(holder_index, *key))
+            let is_pinned =
+                primary.rebuild.is_some_and(|rebuild| (rebuild.key, rebuild.spare_index) == (*key, holder_index));
+            let is_named =
+                primary.iter_live_descriptors(rules).any(|(_, record)| record.names_fragment(holder_index, *key));
+            !(is_named || is_pinned && rules.contains(Rule::RebuildPin))
         });
         primary.fence = inventory.entries.iter().fold(primary.fence, |fence, (key, _)| fence.max(key.0 + 1));
         self.answers.push(inventory);

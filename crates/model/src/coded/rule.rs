@@ -43,6 +43,24 @@ pub enum Rule {
     ConversionPull,
     /// A conversion selects its ranges when it appends the record.
     ConversionSelection,
+    /// A rebuild first pulls the extent's range from the gaps.
+    RebuildPull,
+    /// A rebuild selects its ranges when it appends the record.
+    RebuildSelection,
+    /// A primary does not release a fragment that it is rebuilding on that holder.
+    RebuildPin,
+    /// A spare catches up to the primary's epoch before it stores a rebuilt fragment.
+    RebuildEpoch,
+    /// A rebuild names only an active spare.
+    SpareActive,
+    /// A rebuild names only a spare that is up.
+    SpareUp,
+    /// The spare has not restarted since its receipt.
+    SpareIncarnation,
+    /// The spare holds no other fragment of the extent.
+    DistinctSpare,
+    /// A rebuild keeps the incarnations of the other receipts.
+    RetainedReceipts,
     /// A drain waits for a report that does not name the holder.
     HolderRetirement,
     /// That report is from the start of the drain or later.

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use super::Rule;
 use super::map::{Map, Report};
 use super::read::{Read, Selection};
+use super::rebuild::Rebuild;
 use super::release::Inventory;
 use crate::rule::Rules;
 
@@ -24,7 +25,7 @@ pub enum Violation {
     FalseHealth,
     #[error("a write took effect twice, or after it had failed")]
     LateWrite,
-    #[error("a conversion changed a byte")]
+    #[error("a conversion or a rebuild changed a byte")]
     ChangedByte,
     #[error("a read is stale, or mixes two states of the block")]
     WrongRead,
@@ -53,7 +54,7 @@ pub struct Descriptor {
 pub struct Record {
     /// It is also the value of each byte that the record has.
     pub write_index: usize,
-    /// `None` for a conversion.
+    /// `None` for a conversion or a rebuild.
     pub request_id: Option<usize>,
     pub bytes: [bool; BYTE_COUNT],
     pub descriptor: Option<Descriptor>,
@@ -110,6 +111,7 @@ pub struct Primary {
     pub evidence: BTreeMap<(usize, Key), (usize, bool)>,
     /// The version whose payload was fetched, and the bytes at which it was the newest then.
     pub conversion: Option<(usize, [bool; BYTE_COUNT])>,
+    pub rebuild: Option<Rebuild>,
 }
 
 /// The client's progress with its current write. It sends one at a time.

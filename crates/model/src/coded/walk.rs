@@ -33,6 +33,9 @@ pub enum Action {
     PullGap,
     StartConversion { descriptor_index: usize },
     FinishConversion,
+    StartRebuild { descriptor_index: usize, index: usize, spare_index: usize },
+    StoreRebuiltFragment(usize),
+    FinishRebuild,
     SelectExtents(usize),
     DecodeExtents,
     ApplyMap(usize),
@@ -68,6 +71,11 @@ impl State {
             Action::PullGap => self.pull_gap()?,
             Action::StartConversion { descriptor_index } => self.start_conversion(descriptor_index)?,
             Action::FinishConversion => self.finish_conversion()?,
+            Action::StartRebuild { descriptor_index, index, spare_index } => {
+                self.start_rebuild(descriptor_index, index, spare_index)?
+            }
+            Action::StoreRebuiltFragment(index) => self.store_rebuilt_fragment(index)?,
+            Action::FinishRebuild => self.finish_rebuild()?,
             Action::SelectExtents(index) => self.select_extents(index)?,
             Action::DecodeExtents => self.decode_extents()?,
             Action::ApplyMap(index) => self.apply_map(index)?,
@@ -113,6 +121,13 @@ const GENERATORS: &[(f64, Generator)] = &[
     (1.0, |_, _| Action::PullGap),
     (0.7, |_, random| Action::StartConversion { descriptor_index: random.random_range(0..2) }),
     (1.0, |_, _| Action::FinishConversion),
+    (1.0, |_, random| Action::StartRebuild {
+        descriptor_index: random.random_range(0..2),
+        index: random.random_range(0..WIDTH),
+        spare_index: choose_holder(random),
+    }),
+    (3.0, |state, random| Action::StoreRebuiltFragment(choose_primary(state, random))),
+    (1.5, |_, _| Action::FinishRebuild),
     (3.0, |state, random| Action::SelectExtents(choose_primary(state, random))),
     (0.5, |_, _| Action::DecodeExtents),
     (3.0, |state, random| Action::ApplyMap(choose_primary(state, random))),
@@ -158,6 +173,8 @@ pub struct Statistics {
     pub coded_commit_count: u64,
     /// Conversions that have appended a record.
     pub conversion_count: u64,
+    /// Rebuilds that have appended a record.
+    pub rebuild_count: u64,
     /// Answers that have released a fragment.
     pub release_count: u64,
     /// Holders that were erased after their drain.
@@ -190,6 +207,7 @@ pub fn run_walks(
                     statistics.coded_commit_count += 1
                 }
                 Action::FinishConversion => statistics.conversion_count += 1,
+                Action::FinishRebuild => statistics.rebuild_count += 1,
                 Action::ApplyAnswer(_) => statistics.release_count += 1,
                 Action::FinishDrain(_) => statistics.drain_count += 1,
                 _ => {}
