@@ -35,6 +35,9 @@ the other 8. A write got `ENOSPC` 8 s later. The exemptions for reserved and ret
 Each group that the server is proposed for, or could not list, now counts as the largest listed one. The map proposes all groups of a failure in one
 revision, so none is missed. Waiting until all groups are listed was rejected, because one unavailable group would then stop the repair of the others.
 
+Four of the seeds 0 to 99 still failed after that, all with the busiest workloads. Repair had left its reserve of 4.8 to 5.4 MB, and the workloads
+then wrote 0.6 MB/s for 8 s. That `ENOSPC` is correct, so the scenario now accepts it if the files have grown by the reserve since the failure.
+
 ## Writes that waited for conversions without space
 
 `failure_in_a_pool_full_of_fragments` failed in 1 to 2 of 80 seeds. A write waits while its server has fragments, because their

@@ -5,14 +5,13 @@ use std::time::Duration;
 
 use epochfs_client::{Error, OpenOptions};
 use epochfs_protocol::admin::{ChangeServers, Health, ServerChange, SetMigration};
-use epochfs_protocol::map::ServerStatistics;
 use epochfs_runtime::spawn_owned;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::run_without_error;
 use super::stores::{
-    CHUNK_BYTES, REPORT_TIME, count_available_chunks, remove_file, require_progress, save_file, use_fillable_pool,
-    write_chunks,
+    CHUNK_BYTES, REPORT_TIME, compute_reserve_bytes, count_available_chunks, remove_file, require_progress, save_file,
+    use_fillable_pool, write_chunks,
 };
 use crate::cluster::Cluster;
 use crate::faults::Injector;
@@ -145,8 +144,7 @@ pub(super) async fn repair_with_delayed_activations(injector: Arc<Injector>) {
     injector.block_messages(&[coordinator], &cluster.list_nodes(&[NodeKind::Map]), sleep(ACTIVATION_DELAY)).await;
     sleep(2 * REPORT_TIME).await;
     for row in cluster.fetch_status().await.servers.iter().filter(|row| row.server.down_since.is_none()) {
-        let ServerStatistics { stored_bytes, available_bytes, write_reserve_permille, .. } = row.statistics;
-        let reserve_bytes = (stored_bytes + available_bytes) / 1000 * write_reserve_permille;
+        let (available_bytes, reserve_bytes) = (row.statistics.available_bytes, compute_reserve_bytes(&row.statistics));
         // The index of the copied groups takes a little of it.
         assert!(
             reserve_bytes > 0 && available_bytes >= reserve_bytes / 10 * 9,

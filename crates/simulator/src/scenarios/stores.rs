@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use epochfs_client::{Error, OpenOptions};
 use epochfs_protocol::admin::{DiagnosisKind, Health};
+use epochfs_protocol::map::ServerStatistics;
 use epochfs_runtime::spawn_owned;
+use epochfs_types::GroupIndex;
 use futures::future::{join, join_all};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -195,15 +197,40 @@ async fn check_write_reserve(injector: &Injector, paused_nodes: &[Arc<Node>]) {
     let cluster = &injector.cluster;
     sleep(WARM_UP_TIME).await;
     save_file(cluster, "/archive", count_available_chunks(cluster, 76).await).await;
-    let node = cluster.draw_node(&[NodeKind::Storage]);
+    let (node, initial_bytes) = (cluster.draw_node(&[NodeKind::Storage]), sum_data_bytes(cluster));
     let _hold = node.hold_restart();
     cluster.permit_error(libc::EIO);
     node.machine.lose_power();
     let pauses = paused_nodes.iter().map(|node| injector.pause_node(node, 2 * REPORT_TIME));
     join(join_all(pauses), sleep(2 * REPORT_TIME)).await;
     require_diagnosis(cluster, DiagnosisKind::MigrationStalled, "Repair leaves space").await;
-    save_file(cluster, "/next", 1).await;
+    if write_chunks(&cluster.draw_node(&[NodeKind::Client]), "/next", 1).await == 0 {
+        // Each remaining server stores all new data, and the busiest workloads write as much as the reserve holds.
+        let growth_bytes = sum_data_bytes(cluster).saturating_sub(initial_bytes);
+        let status = cluster.fetch_status().await;
+        let statistics = status.servers.iter().filter(|row| row.server.down_since.is_none()).map(|row| row.statistics);
+        let reserve_bytes = statistics.map(|statistics| compute_reserve_bytes(&statistics)).min().unwrap_or(0);
+        assert!(
+            reserve_bytes > CHUNK_BYTES && growth_bytes + CHUNK_BYTES > reserve_bytes,
+            "spurious ENOSPC: the files have grown by {growth_bytes} bytes, and the reserve has {reserve_bytes}: {:?}",
+            status.diagnoses
+        );
+    }
     remove_file(cluster, "/archive").await;
+}
+
+/// Returns the bytes that repair must leave for writes on a server.
+pub(super) fn compute_reserve_bytes(statistics: &ServerStatistics) -> u64 {
+    let usable_bytes = statistics.stored_bytes + statistics.available_bytes + statistics.coding.fragment_bytes;
+    usable_bytes / 1000 * statistics.write_reserve_permille
+}
+
+/// Returns the size of one complete copy of all groups.
+fn sum_data_bytes(cluster: &Cluster) -> u64 {
+    let mut nodes = cluster.list_nodes(&[NodeKind::Storage]);
+    nodes.retain(|node| node.machine.get_process().is_some_and(|process| !process.has_crashed()));
+    let get_group_bytes = |index| nodes.iter().filter_map(|node| node.get_group_bytes(GroupIndex(index))).max();
+    (0..cluster.settings.group_count).filter_map(get_group_bytes).sum()
 }
 
 /// After a failure, writes need the space of fragments whose conversions need space on the new members. None is blocked.
