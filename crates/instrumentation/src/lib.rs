@@ -67,6 +67,12 @@ pub enum Safeguard {
     ConversionPull,
     /// A conversion copies only the ranges in which its extent is the newest.
     ConversionSelection,
+    /// An inventory releases no fragment that a rebuild has stored and not committed yet.
+    RebuildPin,
+    /// A rebuild names only a spare that is eligible, alone in its domain, and has not restarted since its receipt.
+    SpareCheck,
+    /// No rebuild replaces a holder whose drain has promised three copies.
+    DrainConversion,
     /// A fragment is unusable until its restarted holder has listed it.
     RestartedHolder,
     /// A report has the epoch of the server table with which its group was scanned.

@@ -53,6 +53,7 @@ async fn start_server(service: ServiceClient, index: u64) -> Result<Box<dyn List
         failure_domain: Some(format!("rack-{}", index % RACK_COUNT)),
         capacity_bytes: 1 << 40,
         mount_points: Default::default(),
+        transferred_bytes: 0,
         saved_revision: Default::default(),
         saved_activation_epoch: Default::default(),
         is_copy: false,

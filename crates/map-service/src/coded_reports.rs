@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use epochfs_map::Member;
 use epochfs_protocol::coding::{CodedGroupReport, ReportCodedGroups};
 use epochfs_runtime::{Safeguard, is_safeguard_enabled};
-use epochfs_types::{DataId, Epoch, GroupIndex, PARITY_COUNT, ServerId};
+use epochfs_types::{DataId, Epoch, GroupIndex, PARITY_COUNT, REPLICA_COUNT, ServerId};
 
 use crate::state::MapState;
 
@@ -37,7 +37,7 @@ pub struct CodedSummary {
     pub coded_bytes: u64,
     pub due_bytes: u64,
     pub requested_bytes: u64,
-    /// Bytes that a repair or a drain converts.
+    /// Bytes that a repair or a drain converts, each of which is written three times. A rebuilt byte counts as a third.
     pub migration_bytes: u64,
     pub inactive_holder_bytes: BTreeMap<ServerId, u64>,
     /// The groups that have a discarded extent.
@@ -151,7 +151,9 @@ impl CodedSummary {
             add_bytes(&mut migration_bytes, bytes);
         }
         // One descriptor can have several reasons.
-        add_bytes(&mut self.migration_bytes, migration_bytes.min(report.due_bytes).max(report.degraded_bytes));
+        let migration_bytes = migration_bytes.min(report.due_bytes).max(report.degraded_bytes);
+        add_bytes(&mut self.migration_bytes, migration_bytes.saturating_sub(report.rebuildable_bytes));
+        add_bytes(&mut self.migration_bytes, report.rebuild_fragment_bytes.div_ceil(REPLICA_COUNT as u64));
     }
 
     fn add_conditions(&mut self, report: &CodedGroupReport) {

@@ -57,6 +57,9 @@ pub struct Server {
     /// The last incarnation that started with a copy of its files. Nothing shows when that copy was made.
     #[serde(with = "epochfs_types::since_v3")]
     pub copied_disk_incarnation: Incarnation,
+    /// Whether it was active when it was declared lost or got another disk. No drain has then promised three copies.
+    #[serde(with = "epochfs_types::since_v4")]
+    pub was_active_at_loss: bool,
 }
 
 /// A period for which a server is not healthy.

@@ -9,6 +9,7 @@ mod group;
 mod placement;
 mod planner;
 mod routing;
+mod spares;
 
 pub use cluster_map::{ClusterMap, Exclusion, MapDelta, MigrationSettings, RESTORE_MARGIN, Server, ServerState};
 pub use coding::{CodingSettings, HolderPlacement, WidthLimit};
@@ -21,3 +22,4 @@ pub use planner::{
     Candidate, GroupPlacement, compute_pool_bytes, compute_replica_quotas, limit_weights, plan_placement, round_shares,
 };
 pub use routing::{Route, RoutingDelta, RoutingMap, RoutingServer};
+pub use spares::{iter_spares, rank_spares};

@@ -26,6 +26,8 @@ crate::define_methods! {
     281, Server: RequestInventory => Result<(), PeerRefusal>;
     282, Server: FetchFragment => Result<FetchedFragment, PeerRefusal>;
     283, Server: HasDescriptor => Result<bool, PeerRefusal>;
+    290, Server: AdmitFragment => Result<(), PeerRefusal>;
+    291, Server: StoreFragment => Result<Receipt, PeerRefusal>;
     380, Server: ReportCodedGroups => LeaderResponse<()>;
     480, Administrator: SetCoding => LeaderResponse<Result<(), AdminRefusal>>;
     481, Administrator: ListDamagedCodedGroups => LeaderResponse<Vec<GroupIndex>>;
@@ -218,7 +220,7 @@ pub struct HasDescriptor {
     pub version: Version,
 }
 
-/// Like [`ReadFragment`], for a conversion.
+/// Like [`ReadFragment`], for a conversion or a rebuild.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct FetchFragment {
     /// The intended receiver.
@@ -242,6 +244,33 @@ pub struct FetchedFragment {
     pub incarnation: Incarnation,
     /// The checksums of the payload, or the reason why there is none.
     pub result: Result<Checksums, FragmentState>,
+}
+
+/// Waits until the receiver's clients leave time for a [`StoreFragment`]. It needs feature version 4.
+///
+/// It is refused with [`PeerRefusal::Busy`] after a bounded wait, and with [`PeerRefusal::StoreUnavailable`] if the
+/// fragment does not fit. The payload thus never waits in the memory that clients' writes need.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct AdmitFragment {
+    /// The intended receiver.
+    pub server_id: ServerId,
+    /// The fragment's length.
+    pub bytes: u64,
+    /// What it yields to. [`FetchPurpose::Foreground`] checks only the space.
+    pub purpose: FetchPurpose,
+}
+
+/// Like [`PutFragment`], for the primary that has rebuilt the payload. It needs feature version 4.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StoreFragment {
+    /// The intended receiver.
+    pub server_id: ServerId,
+    /// The sender's epoch. The receiver catches up to it first, so that no earlier primary releases the fragment.
+    pub epoch: Epoch,
+    /// The fragment.
+    pub key: FragmentKey,
+    /// One checksum for each 64 KiB of the payload.
+    pub checksums: Checksums,
 }
 
 /// Reports on the groups whose ready primary the sender is. The map leader keeps each group's newest report in memory.
@@ -282,6 +311,12 @@ pub struct CodedGroupReport {
     pub needed_holders: Vec<ServerId>,
     /// Whether the operator has discarded a damaged extent. The other fields omit it.
     pub has_discarded_extent: bool,
+    /// Bytes of the descriptors that will be rebuilt instead of converted.
+    #[serde(with = "epochfs_types::since_v4")]
+    pub rebuildable_bytes: u64,
+    /// Bytes of the fragments that those rebuilds will write.
+    #[serde(with = "epochfs_types::since_v4")]
+    pub rebuild_fragment_bytes: u64,
 }
 
 /// Sets the fields of [`CodingSettings`] that are `Some`.

@@ -113,6 +113,9 @@ pub struct Heartbeat {
     pub stall: Option<StoreStall>,
     /// The revision that the sender's disk has.
     pub saved_revision: Option<Revision>,
+    /// Bytes that the sender has read for other servers, or stored for conversions, since the start of its incarnation.
+    #[serde(with = "epochfs_types::since_v4")]
+    pub transferred_bytes: u64,
 }
 
 /// A period in which a store cannot complete a disk operation or a commit.
@@ -154,7 +157,7 @@ pub struct ServerStatistics {
     pub available_bytes: u64,
     /// Bytes that the server has yet to receive by backfill.
     pub backfill_remaining_bytes: u64,
-    /// Bytes that the server has received by backfill.
+    /// Bytes that the server has received by backfill, or as rebuilt fragments.
     pub backfill_moved_bytes: u64,
     /// Bytes that the server has accepted from clients as a primary.
     pub client_written_bytes: u64,

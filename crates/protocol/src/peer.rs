@@ -100,7 +100,7 @@ pub enum RecordOrigin {
         /// The file's new generation.
         generation: Generation,
     },
-    /// The conversion of a coded extent to three copies. It changes no size, time or generation.
+    /// The conversion of a coded extent to three copies, or its descriptor after a rebuild. It changes no size, time or generation.
     Conversion,
 }
 
@@ -113,7 +113,7 @@ pub struct Append {
     pub sequence: u64,
     /// `None` if the record has been sent before, and the sender only waits for the replies.
     pub record: Option<(Record, PayloadRanges)>,
-    /// The descriptor of a coded `record`, whose own ranges and payload are then empty.
+    /// The descriptor of a coded `record`, which has no payload. Only a rebuild has ranges, without checksums.
     pub descriptor: Option<Arc<Descriptor>>,
 }
 
@@ -267,6 +267,12 @@ pub enum FetchPurpose {
     UrgentBackfill,
     /// Backfill that also yields to client I/O.
     PacedBackfill,
+    /// Repair that moves one byte for each `share_divisor` bytes of the receiver's clients, and uses its idle time. It
+    /// needs feature version 4.
+    SharedBackfill {
+        /// At least 1.
+        share_divisor: u64,
+    },
 }
 
 /// Checks that the receiver answers.

@@ -4,6 +4,7 @@
 
 mod assessment;
 mod conversion;
+mod rebuild;
 mod release;
 mod scan;
 #[cfg(test)]
@@ -18,6 +19,7 @@ pub use assessment::{Assessment, Conditions, ConversionReason, FragmentHealth};
 use epochfs_instrumentation::{Safeguard, is_safeguard_enabled, record_coverage};
 use epochfs_protocol::coding::{FragmentState, SpaceNeed};
 use epochfs_types::{DataId, Descriptor, Epoch, Incarnation, ServerId, Version, VersionRange};
+pub use rebuild::{RebuildRecord, list_retained_holders};
 pub use release::InventoryAnswer;
 pub use scan::{DueConversion, Scan};
 
@@ -61,6 +63,8 @@ struct ExtentState {
     is_damage_confirmed: bool,
     /// Whether the extent is discarded, and its fragments yield none of the blocks for which it is the newest.
     is_wholly_unreadable: bool,
+    /// The servers on which a running rebuild stores fragments, by index.
+    spare_ids: BTreeMap<usize, ServerId>,
     failed_conversion_count: u32,
     last_failure_time: Duration,
 }

@@ -9,6 +9,13 @@ use epochfs_types::{Descriptor, Epoch, Receipt, ServerId};
 
 use crate::SessionState;
 
+/// Returns whether the holder of `receipt` is active and up, and has not restarted since.
+pub(crate) fn is_receipt_current(receipt: &Receipt, servers: &BTreeMap<ServerId, Server>) -> bool {
+    servers.get(&receipt.server_id).is_some_and(|holder| {
+        holder.state == ServerState::Active && holder.down_since.is_none() && holder.incarnation == receipt.incarnation
+    })
+}
+
 /// Refuses `descriptor` if a fragment may have been released, or if its holders do not tolerate two more losses.
 pub(crate) fn check_coded_commit(
     descriptor: &Descriptor,
@@ -29,12 +36,7 @@ pub(crate) fn check_coded_commit(
     }
     let mut failure_domains = BTreeSet::new();
     let is_usable = |receipt: &Receipt| {
-        servers.get(&receipt.server_id).is_some_and(|holder| {
-            holder.state == ServerState::Active
-                && holder.down_since.is_none()
-                && holder.incarnation == receipt.incarnation
-                && failure_domains.insert(&holder.failure_domain)
-        })
+        is_receipt_current(receipt, servers) && failure_domains.insert(&servers[&receipt.server_id].failure_domain)
     };
     if !descriptor.receipts.iter().all(is_usable) && is_safeguard_enabled(Safeguard::HolderCheck) {
         record_coverage("coded commit: holder refused");

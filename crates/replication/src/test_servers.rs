@@ -19,6 +19,7 @@ pub fn create_servers(server_count: u32) -> BTreeMap<ServerId, Server> {
         down_since: None,
         old_disk_incarnation: Default::default(),
         copied_disk_incarnation: Default::default(),
+        was_active_at_loss: false,
         exclusion: None,
     };
     BTreeMap::from_iter((0..server_count).map(|index| (ServerId(index), create_server(index))))

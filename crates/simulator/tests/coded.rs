@@ -54,6 +54,21 @@ fn missing_conversion_pull_is_detected() {
 }
 
 #[test]
+fn missing_rebuild_pin_is_detected() {
+    require_failure(Safeguard::RebuildPin, "inventories_during_a_rebuild", "false health");
+}
+
+#[test]
+fn missing_spare_check_is_detected() {
+    require_failure(Safeguard::SpareCheck, "drain_of_a_spare_during_a_rebuild", "early end of a drain");
+}
+
+#[test]
+fn missing_drain_conversion_is_detected() {
+    require_failure(Safeguard::DrainConversion, "failure_during_a_drain", "drain without three copies");
+}
+
+#[test]
 fn missing_lost_descriptor_is_detected() {
     require_failure(Safeguard::LostDescriptor, "discard_of_a_superseding_write", "wrong bytes");
 }

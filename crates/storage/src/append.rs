@@ -141,6 +141,8 @@ impl Replicator {
                 commit_record(locked, record.clone(), &content)?;
                 if record.origin != RecordOrigin::Conversion {
                     self.node.metrics.client_written_bytes.inc_by(content.get_data_bytes());
+                } else {
+                    self.node.metrics.conversion_stored_bytes.inc_by(content.get_payload().len() as u64);
                 }
                 (record.extent.version, Some(record), content.get_payload())
             }
@@ -253,6 +255,7 @@ impl Replicator {
         let is_conversion =
             matches!(request.message.record, Some((Record { origin: RecordOrigin::Conversion, .. }, _)));
         let _client_write = (!is_conversion).then(|| self.node.pacer.start_client_write(request.payload.len() as u64));
+        self.node.metrics.conversion_stored_bytes.inc_by(request.payload.len() as u64 * u64::from(is_conversion));
         let result = async {
             let position = self.accept_record(request.message, request.payload).await?;
             responder.send_progress(&Ok(create_response(false)));

@@ -3,12 +3,13 @@
 //! | Role | Modules |
 //! |---|---|
 //! | Holder | `inventory` |
-//! | Primary | `tracker`, `reports`, `release`, `listing`, `conversion`, `conversion_queue`, `reconstruction` |
+//! | Primary | `tracker`, `reports`, `release`, `listing`, `conversion`, `conversion_queue`, `rebuild`, `reconstruction` |
 
 pub mod conversion;
 mod conversion_queue;
 pub mod inventory;
 pub mod listing;
+mod rebuild;
 mod reconstruction;
 pub mod release;
 pub mod reports;
@@ -85,6 +86,7 @@ fn get_conditions<'a>(node: &Node, view: &'a View) -> Conditions<'a> {
     Conditions {
         servers: &view.servers,
         coding: view.coding,
+        feature_version: view.feature_version,
         repair_delay: view.migration.repair_delay,
         wall_time: get_wall_time(),
         uptime: node.start_time.elapsed(),

@@ -106,6 +106,7 @@ impl HeartbeatSender {
             peer_latencies,
             stall,
             saved_revision: Some(self.node.map_saver.get_saved_revision()),
+            transferred_bytes: metrics.transfer_read_bytes.get() + metrics.conversion_stored_bytes.get(),
         }
     }
 }

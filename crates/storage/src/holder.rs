@@ -5,19 +5,22 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use epochfs_map::ServerState;
-use epochfs_protocol::coding::{CheckFragments, FragmentState, PutFragment, ReadFragment};
+use epochfs_protocol::coding::{
+    AdmitFragment, CheckFragments, FragmentState, PutFragment, ReadFragment, StoreFragment,
+};
+use epochfs_protocol::peer::PeerRefusal;
 use epochfs_protocol::storage::Refusal;
 use epochfs_runtime::record_coverage;
 use epochfs_store::{FragmentError, StoreError};
 use epochfs_transport::{Request, Responder};
-use epochfs_types::{BLOCK_SIZE_BYTES, Checksums, FragmentKey, MAX_EXTENT_BYTES, Receipt, compute_checksums};
+use epochfs_types::{BLOCK_SIZE_BYTES, Checksums, Epoch, FragmentKey, MAX_EXTENT_BYTES, Receipt, compute_checksums};
 use futures::{StreamExt, stream};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use crate::admission::MIN_CONCURRENT_WRITES;
 use crate::coded::inventory::InventorySender;
 use crate::fair_queue::Origin;
-use crate::node::Node;
+use crate::node::{HOLD_TIMEOUT, Node};
 use crate::read_budget::ReadBudget;
 use crate::space::Space;
 use crate::window::Window;
@@ -85,7 +88,7 @@ impl Holder {
                 && !payload.is_empty()
                 && fence.server_id == self.node.identity.server_id
                 && self.is_active()
-                && self.store_fragment(key, checksums, payload).await.is_ok()
+                && self.store_fragment(key, checksums, payload, Space::has_fragment_space).await.is_ok()
             {
                 record_coverage("put: payload retained");
             }
@@ -93,18 +96,55 @@ impl Holder {
         }
         if !payload.is_empty() {
             let start_time = Instant::now();
-            self.store_fragment(key, checksums, payload).await?;
+            self.store_fragment(key, checksums, payload, Space::has_fragment_space).await?;
             self.node.metrics.put_duration_seconds.observe(start_time.elapsed().as_secs_f64());
         } else if self.node.groups.store.renew_fragment(&key).await.map_err(convert_store_error)? {
             record_coverage("put: receipt renewed");
         } else {
             return Err(Refusal::FragmentMissing);
         }
-        Ok(Receipt {
-            server_id: self.node.identity.server_id,
-            incarnation: self.node.identity.incarnation,
-            epoch: fence.epoch,
-        })
+        Ok(self.create_receipt(fence.epoch))
+    }
+
+    fn create_receipt(&self, epoch: Epoch) -> Receipt {
+        Receipt { server_id: self.node.identity.server_id, incarnation: self.node.identity.incarnation, epoch }
+    }
+
+    pub async fn handle_admit_fragment(self: Arc<Self>, request: AdmitFragment) -> Result<(), PeerRefusal> {
+        self.node.admit_peer_request(request.server_id, Epoch(0), []).await?;
+        let bytes = request.bytes.min(MAX_EXTENT_BYTES);
+        if !self.is_active() || !self.space.has_rebuild_space(bytes) {
+            return Err(PeerRefusal::StoreUnavailable);
+        }
+        // `put_window` then bounds the disk's queue.
+        let admission = timeout(HOLD_TIMEOUT, self.node.pacer.wait_for_peer_permit(bytes, request.purpose));
+        admission.await.map(drop).map_err(|_| PeerRefusal::Busy)
+    }
+
+    pub async fn handle_store_fragment(
+        self: Arc<Self>,
+        request: Request<StoreFragment>,
+        responder: Responder<StoreFragment>,
+    ) {
+        responder.send(&self.store_rebuilt_fragment(request.message, request.payload).await);
+    }
+
+    pub async fn store_rebuilt_fragment(
+        &self,
+        StoreFragment { server_id, epoch, key, checksums }: StoreFragment,
+        payload: Bytes,
+    ) -> Result<Receipt, PeerRefusal> {
+        self.node.admit_peer_request(server_id, epoch, [key.group]).await?;
+        let bytes = payload.len() as u64;
+        self.store_fragment(key, checksums, payload, Space::has_rebuild_space).await.map_err(
+            |refusal| match refusal {
+                Refusal::ChecksumMismatch => PeerRefusal::Corrupt,
+                Refusal::Invalid(_) => PeerRefusal::Invalid,
+                _ => PeerRefusal::StoreUnavailable,
+            },
+        )?;
+        self.node.metrics.backfill_moved_bytes.inc_by(bytes);
+        Ok(self.create_receipt(epoch))
     }
 
     fn is_active(&self) -> bool {
@@ -116,14 +156,20 @@ impl Holder {
             .is_some_and(|row| row.state == ServerState::Active)
     }
 
-    async fn store_fragment(&self, key: FragmentKey, checksums: Checksums, payload: Bytes) -> Result<(), Refusal> {
+    async fn store_fragment(
+        &self,
+        key: FragmentKey,
+        checksums: Checksums,
+        payload: Bytes,
+        has_space: fn(&Space, u64) -> bool,
+    ) -> Result<(), Refusal> {
         if compute_checksums(0, &payload) != checksums {
             return Err(Refusal::ChecksumMismatch);
         }
         let (store, bytes) = (&self.node.groups.store, payload.len() as u64);
         let get_origin = || Origin { session_id: Some(key.session_id), ..Origin::default() };
         let permit = self.put_window.acquire_permit(bytes, get_origin).await;
-        if !self.space.has_fragment_space(bytes) {
+        if !has_space(&self.space, bytes) {
             record_coverage("put: holder full");
             return Err(Refusal::HolderFull);
         }

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use epochfs_map::MigrationSettings;
+use epochfs_protocol::peer::FetchPurpose;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, sleep, sleep_until};
@@ -117,9 +118,13 @@ impl State {
     }
 
     fn admit_fetch(&mut self, fetch: &Fetch, settings: &MigrationSettings, now: Instant) -> Admission {
-        match self.get_share_divisor(fetch, settings, now) {
+        self.admit_bytes(fetch.bytes, self.get_share_divisor(fetch, settings, now), now)
+    }
+
+    fn admit_bytes(&mut self, bytes: u64, share_divisor: Option<u64>, now: Instant) -> Admission {
+        match share_divisor {
             Some(divisor) if divisor == 0 || self.credit_bytes > 0 => {
-                self.credit_bytes -= (fetch.bytes * divisor) as i64;
+                self.credit_bytes -= (bytes * divisor) as i64;
                 Admission::Compete
             }
             _ if self.is_busy(now) => Admission::Wait,
@@ -239,7 +244,12 @@ impl Pacer {
 
     /// Returns whether the source must serve `fetch` even while its clients write.
     pub fn is_urgent(&self, fetch: &Fetch, settings: &MigrationSettings) -> bool {
-        self.state.lock().get_share_divisor(fetch, settings, Instant::now()).is_some()
+        self.get_share_divisor(fetch, settings).is_some()
+    }
+
+    /// Returns the client bytes for which `fetch` may move one byte, or `None` if it may use only idle capacity.
+    pub fn get_share_divisor(&self, fetch: &Fetch, settings: &MigrationSettings) -> Option<u64> {
+        self.state.lock().get_share_divisor(fetch, settings, Instant::now())
     }
 
     /// Returns whether clients write to this server, or backfill has a fetch in flight.
@@ -279,12 +289,23 @@ impl Pacer {
         }
     }
 
-    /// Waits until this server may read `bytes` for another server's backfill that is not urgent.
-    pub async fn wait_for_read_permit(&self, bytes: u64) -> DiskPermit<'_> {
+    /// Waits until this server may use its disk for `bytes` of another server's work. `None` if that is not paced.
+    pub async fn wait_for_peer_permit(&self, bytes: u64, purpose: FetchPurpose) -> Option<DiskPermit<'_>> {
+        let share_divisor = match purpose {
+            FetchPurpose::Foreground | FetchPurpose::UrgentBackfill => return None,
+            FetchPurpose::PacedBackfill => None,
+            FetchPurpose::SharedBackfill { share_divisor } => Some(share_divisor.min(MAX_CREDIT_BYTES as u64)),
+        };
         loop {
-            self.wait_until_idle().await;
-            if let Some(disk_permit) = self.enter_window(&self.read_window, bytes).await {
-                return disk_permit;
+            let admission = self.state.lock().admit_bytes(bytes, share_divisor, Instant::now());
+            match admission {
+                Admission::Compete => return None,
+                Admission::UseIdleCapacity => {
+                    if let Some(disk_permit) = self.enter_window(&self.read_window, bytes).await {
+                        return Some(disk_permit);
+                    }
+                }
+                Admission::Wait => sleep(POLL_INTERVAL).await,
             }
         }
     }

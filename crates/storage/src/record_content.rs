@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use epochfs_protocol::peer::{Append, GroupFence, PeerRefusal, Record};
 use epochfs_store::{ExtentContent, NewExtent, Operation};
-use epochfs_types::{Descriptor, Extent, ExtentKind, PayloadRanges};
+use epochfs_types::{Checksums, Descriptor, Extent, ExtentKind, PayloadRange, PayloadRanges};
 
 /// The content of a record. Its variant matches the kind of the record's extent.
 #[derive(Clone, Default)]
@@ -15,6 +15,8 @@ pub enum RecordContent {
     Zeros,
     Data(PayloadRanges, Bytes),
     Coded(Arc<Descriptor>),
+    /// A descriptor with other holders, and the parts of its ranges that later writes have not replaced.
+    Rebuilt(Arc<Descriptor>, Vec<Range<u64>>),
 }
 
 impl RecordContent {
@@ -32,6 +34,10 @@ impl RecordContent {
             ExtentKind::Tombstone => (ranges.0.is_empty() && payload.is_empty()).then_some(Self::Zeros),
             ExtentKind::Data => (has_span(&ranges) && ranges.get_payload_bytes() == payload.len())
                 .then_some(Self::Data(ranges, payload)),
+            ExtentKind::Coded if !ranges.0.is_empty() => descriptor
+                .filter(|descriptor| descriptor.is_well_formed() && has_span(&ranges))
+                .filter(|descriptor| ranges.0.iter().all(|part| descriptor.ranges.find_range(&part.range).is_some()))
+                .map(|descriptor| Self::Rebuilt(descriptor, ranges.0.into_iter().map(|part| part.range).collect())),
             ExtentKind::Coded => descriptor
                 .filter(|descriptor| descriptor.is_well_formed() && has_span(&descriptor.ranges))
                 .map(Self::Coded),
@@ -45,6 +51,11 @@ impl RecordContent {
             Self::Zeros => (PayloadRanges::default(), None),
             Self::Data(ranges, _) => (ranges.clone(), None),
             Self::Coded(descriptor) => (PayloadRanges::default(), Some(descriptor.clone())),
+            Self::Rebuilt(descriptor, ranges) => {
+                let parts =
+                    ranges.iter().map(|range| PayloadRange { range: range.clone(), checksums: Checksums::new() });
+                (PayloadRanges(parts.collect()), Some(descriptor.clone()))
+            }
         };
         Append { fence, sequence: record.extent.version.sequence, record: Some((record, ranges)), descriptor }
     }
@@ -52,7 +63,7 @@ impl RecordContent {
     pub fn get_payload(&self) -> Bytes {
         match self {
             Self::Data(_, payload) => payload.clone(),
-            Self::Zeros | Self::Coded(_) => Bytes::new(),
+            Self::Zeros | Self::Coded(_) | Self::Rebuilt(..) => Bytes::new(),
         }
     }
 
@@ -60,7 +71,7 @@ impl RecordContent {
     pub fn verify_payload(&self) -> bool {
         match self {
             Self::Data(ranges, payload) => ranges.verify_payload(payload),
-            Self::Zeros | Self::Coded(_) => true,
+            Self::Zeros | Self::Coded(_) | Self::Rebuilt(..) => true,
         }
     }
 
@@ -70,6 +81,7 @@ impl RecordContent {
             Self::Zeros => 0,
             Self::Data(_, payload) => payload.len() as u64,
             Self::Coded(descriptor) => descriptor.ranges.get_payload_bytes() as u64,
+            Self::Rebuilt(_, ranges) => ranges.iter().map(|range| range.end - range.start).sum(),
         }
     }
 
@@ -81,6 +93,9 @@ impl RecordContent {
                 content,
             })
         };
+        let put_coded = |descriptor: &Arc<Descriptor>, ranges: &[Range<u64>]| {
+            Vec::from_iter(ranges.iter().map(|range| put_range(range, ExtentContent::Coded(descriptor.clone()))))
+        };
         match self {
             Self::Zeros => vec![Operation::Put(NewExtent { extent, content: ExtentContent::Zeros })],
             Self::Data(ranges, payload) => Vec::from_iter(ranges.iter_payload_ranges().map(|(part, indexes)| {
@@ -89,12 +104,8 @@ impl RecordContent {
                     ExtentContent::Data { checksums: part.checksums.clone(), payload: payload.slice(indexes) },
                 )
             })),
-            Self::Coded(descriptor) => descriptor
-                .ranges
-                .0
-                .iter()
-                .map(|part| put_range(&part.range, ExtentContent::Coded(descriptor.clone())))
-                .collect(),
+            Self::Coded(descriptor) => put_coded(descriptor, &descriptor.list_ranges()),
+            Self::Rebuilt(descriptor, ranges) => put_coded(descriptor, ranges),
         }
     }
 }

@@ -109,7 +109,8 @@ impl Server {
         let backfill = Backfill::new(&node, &space, &fetcher, &repairer);
         let lister = DescriptorLister::new(&node, &fetcher);
         let fragment_verifier = FragmentVerifier::new(&node, &lister, &transfer_source);
-        let converter = Converter::new(&node, &replicator, &deleter, &fetcher, &transfer_source, budget_bytes / 2);
+        let converter =
+            Converter::new(&node, &replicator, &deleter, &fetcher, &transfer_source, &holder, budget_bytes / 2);
         let tracker = Tracker::new(&node, &deleter, &fetcher, &converter, &inventories);
         let scrubber = Scrubber::new(&node, &deleter, &repairer);
         let map_updater = MapUpdater::new(&node, &replicator, &end_offsets, &coordinator, &backfill);
@@ -166,6 +167,8 @@ impl Server {
         routes.add_handler(&self.relay, Relay::handle_relayed::<UnlockRange>);
         routes.add_method(&self.range_locks, RangeLocks::handle_lock_range);
         routes.add_method(&self.range_locks, RangeLocks::handle_unlock_range);
+        routes.add_handler(&self.holder, Holder::handle_store_fragment);
+        routes.add_method(&self.holder, Holder::handle_admit_fragment);
         routes.add_method(&self.holder, Holder::handle_check_fragments);
         routes.add_handler(&self.transfer_source, TransferSource::handle_fetch_fragment);
         routes.add_method(&self.lister, DescriptorLister::handle_list_descriptors);

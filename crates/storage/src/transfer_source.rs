@@ -130,6 +130,7 @@ impl TransferSource {
             if let Some(share) = memory_permit.as_mut().and_then(|permit| permit.split(payload.len())) {
                 payload = attach_permit(payload, share);
             }
+            self.node.metrics.transfer_read_bytes.inc_by(payload.len() as u64);
             parts.descriptors.extend(stored.get_descriptor().map(|descriptor| (part.version, descriptor.clone())));
             parts.extents.push((part, compute_checksums(part.offset, &payload)));
             payloads.push(payload);
@@ -164,6 +165,7 @@ impl TransferSource {
         let (result, payload) = match self.node.groups.store.read_fragment(&key, offset..offset + length).await {
             Ok((payload, checksums)) => {
                 disk_permit.into_iter().for_each(DiskPermit::finish);
+                self.node.metrics.transfer_read_bytes.inc_by(length);
                 (Ok(checksums), payload)
             }
             Err(FragmentError::Missing) => (Err(FragmentState::Missing), Bytes::new()),
@@ -183,11 +185,15 @@ impl TransferSource {
             return (None, None);
         }
         let budget = self.backfill_reply_budget.clone();
-        let memory_permit = Some(budget.acquire_many_owned(bytes as u32).await.expect("the budget stays open"));
-        match purpose {
-            FetchPurpose::PacedBackfill => (memory_permit, Some(self.node.pacer.wait_for_read_permit(bytes).await)),
-            _ => (memory_permit, None),
+        let memory_permit =
+            async { Some(budget.acquire_many_owned(bytes as u32).await.expect("the budget stays open")) };
+        let disk_permit = self.node.pacer.wait_for_peer_permit(bytes, purpose);
+        if matches!(purpose, FetchPurpose::SharedBackfill { .. }) {
+            // Such fetches queue throughout a checkpoint, and must leave the memory to urgent ones.
+            let disk_permit = disk_permit.await;
+            return (memory_permit.await, disk_permit);
         }
+        (memory_permit.await, disk_permit.await)
     }
 
     /// Returns the disjoint parts of `extents` that the store holds.

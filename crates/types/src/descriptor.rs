@@ -1,5 +1,6 @@
 //! What a group records about a coded write, whose bytes are in fragments on other servers.
 
+use std::ops::Range;
 use std::time::SystemTime;
 
 use serde::{Deserialize, Serialize};
@@ -71,6 +72,11 @@ impl Descriptor {
     /// Returns each fragment's key and receipt, by index.
     pub fn iter_fragments(&self) -> impl Iterator<Item = (FragmentKey, Receipt)> {
         self.receipts.iter().enumerate().map(|(index, receipt)| (self.get_fragment_key(index), *receipt))
+    }
+
+    /// Returns the file offsets of the whole payload.
+    pub fn list_ranges(&self) -> Vec<Range<u64>> {
+        self.ranges.0.iter().map(|part| part.range.clone()).collect()
     }
 
     /// Returns whether the width, the ranges and their checksum counts are within the limits of one write.

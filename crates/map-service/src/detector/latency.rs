@@ -26,7 +26,7 @@ const MIN_OUTLIER_LATENCY: Duration = Duration::from_millis(100);
 struct Counters {
     time: Duration,
     written_bytes: u64,
-    /// Bytes of reads and backfill, which also occupy its disk.
+    /// Bytes of reads, backfill, conversions and rebuilds, which also occupy its disk.
     other_bytes: u64,
 }
 
@@ -52,12 +52,13 @@ pub struct Latencies {
 
 impl Latencies {
     pub fn record_heartbeat(&mut self, heartbeat: &Heartbeat, now: Duration) {
-        let Heartbeat { member, statistics, written_bytes, peer_latencies, .. } = heartbeat;
+        let Heartbeat { member, statistics, written_bytes, transferred_bytes, peer_latencies, .. } = heartbeat;
         for peer in peer_latencies {
             let latency = self.reports.entry(peer.server_id).or_default().entry(member.server_id).or_default();
             *latency = peer.latency.max(*latency);
         }
-        let other_bytes = statistics.client_read_bytes.saturating_add(statistics.backfill_moved_bytes);
+        let other_bytes = [statistics.client_read_bytes, statistics.backfill_moved_bytes, *transferred_bytes];
+        let other_bytes = other_bytes.into_iter().fold(0, u64::saturating_add);
         self.counters.insert(member.server_id, Counters { time: now, written_bytes: *written_bytes, other_bytes });
     }
 

@@ -75,6 +75,7 @@ impl Leader {
         self.detector.record_heartbeat(Heartbeat {
             member: self.cluster.get_member(index),
             revision: Revision(0),
+            transferred_bytes: 0,
             saved_revision: None,
             log_position: 0,
             statistics: ServerStatistics::default(),

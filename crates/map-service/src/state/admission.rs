@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use epochfs_map::{Server, ServerState, compute_replica_quotas, plan_placement};
 use epochfs_protocol::admin::{AdminRefusal, ChangeReport, ServerChange, ServerForecast};
 use epochfs_runtime::{Safeguard, is_safeguard_enabled};
-use epochfs_types::{REPLICA_COUNT, ServerId};
+use epochfs_types::{FeatureVersion, REPLICA_COUNT, ServerId};
 
 use super::{Change, MapState, PoolSpace};
 use crate::coded_reports::CodedSummary;
@@ -86,7 +86,10 @@ impl MapState {
             (RemoveLost | RemoveAwaited | RemoveLastCopies, _) if is_up => {
                 return Err(format!("server {name} is up, so it is not lost. Drain it, or stop it and retry."));
             }
-            (RemoveLost | RemoveAwaited | RemoveLastCopies, _) => server.state = Lost,
+            (RemoveLost | RemoveAwaited | RemoveLastCopies, state) => {
+                server.was_active_at_loss |= state == Active && self.map.feature_version >= FeatureVersion::V4;
+                server.state = Lost;
+            }
             (Configure { weight, failure_domain }, _) => configure_server(server, *weight, failure_domain.as_deref())?,
         }
         Ok(())

@@ -3,7 +3,7 @@
 use epochfs_map::{Exclusion, Member, Server, ServerState};
 use epochfs_protocol::map::{CodingStatistics, RegisterServer, RegistrationRefusal, ServerStatistics};
 use epochfs_runtime::{Safeguard, is_safeguard_enabled, record_coverage};
-use epochfs_types::{Incarnation, ServerId};
+use epochfs_types::{FeatureVersion, Incarnation, ServerId};
 
 use super::{Change, Liveness, MapState, ServerRecord, ServerReport, has_unrepaired_extents, is_full};
 use crate::text::validate_label;
@@ -104,6 +104,7 @@ impl MapState {
             exclusion: None,
             old_disk_incarnation: Incarnation(0),
             copied_disk_incarnation: Incarnation(0),
+            was_active_at_loss: false,
         };
         let configured_failure_domain =
             same_name_id.and_then(|id| self.server_records[&id].configured_failure_domain.clone());
@@ -182,6 +183,7 @@ impl MapState {
             return;
         }
         old_server.state = ServerState::Draining;
+        old_server.was_active_at_loss = self.map.feature_version >= FeatureVersion::V4;
         self.map.servers.entry(new_id).and_modify(|server| server.state = ServerState::Active);
         for target in self.group_records.iter_mut().filter_map(|record| record.target.as_mut()) {
             if !target.contains(&new_id) {

@@ -111,7 +111,7 @@ const GENERATORS: &[(f64, Generator)] = &[
     (4.0, |_, _| Action::SyncRecord),
     (1.0, |_, _| Action::ReceiveSavedReply),
     (0.3, |_, _| Action::FailWrite),
-    (3.0, |_, random| Action::SendInventory(choose_holder(random))),
+    (3.0, |state, random| Action::SendInventory(choose_spare(state, random))),
     (2.0, |state, random| Action::AnswerInventory {
         primary_index: choose_primary(state, random),
         inventory_index: choose_message(state.inventories.len(), random),
@@ -121,13 +121,19 @@ const GENERATORS: &[(f64, Generator)] = &[
     (1.0, |_, _| Action::PullGap),
     (0.7, |_, random| Action::StartConversion { descriptor_index: random.random_range(0..2) }),
     (1.0, |_, _| Action::FinishConversion),
-    (1.0, |_, random| Action::StartRebuild {
-        descriptor_index: random.random_range(0..2),
-        index: random.random_range(0..WIDTH),
-        spare_index: choose_holder(random),
+    (1.5, |state, random| {
+        let (descriptor_index, index) = (choose_age(random), random.random_range(0..WIDTH));
+        let record = state.get_primary().iter_live_descriptors(state.rules).nth(descriptor_index);
+        let is_unused = |spare_index: &usize| {
+            record
+                .is_some_and(|(_, record)| record.iter_fragments().all(|(_, other)| other.holder_index != *spare_index))
+        };
+        let unused_index = (0..HOLDER_COUNT).find(is_unused).filter(|_| random.random_bool(0.6));
+        let spare_index = unused_index.unwrap_or_else(|| choose_holder(random));
+        Action::StartRebuild { descriptor_index, index, spare_index }
     }),
-    (3.0, |state, random| Action::StoreRebuiltFragment(choose_primary(state, random))),
-    (1.5, |_, _| Action::FinishRebuild),
+    (6.0, |state, random| Action::StoreRebuiltFragment(choose_primary(state, random))),
+    (3.0, |_, _| Action::FinishRebuild),
     (3.0, |state, random| Action::SelectExtents(choose_primary(state, random))),
     (0.5, |_, _| Action::DecodeExtents),
     (3.0, |state, random| Action::ApplyMap(choose_primary(state, random))),
@@ -138,12 +144,21 @@ const GENERATORS: &[(f64, Generator)] = &[
     (3.0, |_, random| Action::FinishDrain(choose_holder(random))),
     (0.2, |state, random| Action::ToggleLiveness(choose_unusable_holder(state, random, |row| row.is_down))),
     (0.3, |_, random| Action::CreateBackup(choose_holder(random))),
-    (0.5, |_, random| Action::RestartHolder { holder_index: choose_holder(random), has_old_disk: random.random() }),
+    (0.5, |state, random| Action::RestartHolder {
+        holder_index: choose_spare(state, random),
+        has_old_disk: random.random(),
+    }),
     (0.1, |_, random| Action::CorruptFragment(choose_holder(random))),
 ];
 
 fn choose_holder(random: &mut SmallRng) -> usize {
     random.random_range(0..HOLDER_COUNT)
+}
+
+/// Prefers the spare of the running rebuild.
+fn choose_spare(state: &State, random: &mut SmallRng) -> usize {
+    let rebuild = state.get_primary().rebuild.filter(|_| random.random_bool(0.6));
+    rebuild.map_or_else(|| choose_holder(random), |rebuild| rebuild.spare_index)
 }
 
 /// Prefers a holder for which `is_unusable` holds, so that enough stay usable for commits.

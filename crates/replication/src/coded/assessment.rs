@@ -6,9 +6,10 @@ use std::time::{Duration, SystemTime};
 use epochfs_instrumentation::{Safeguard, is_safeguard_enabled};
 use epochfs_map::{CodingSettings, Server, ServerState};
 use epochfs_protocol::coding::{FragmentState, SpaceNeed};
-use epochfs_types::{Descriptor, PARITY_COUNT, Receipt, ServerId, Version};
+use epochfs_types::{Descriptor, FeatureVersion, PARITY_COUNT, Receipt, ServerId, Version};
 
 use super::Evidence;
+use super::rebuild::plan_rebuild;
 use crate::Replica;
 
 /// Time for which a restarted holder's inventory is expected at any moment, so that its absence starts no conversion.
@@ -21,6 +22,8 @@ pub struct Conditions<'a> {
     pub servers: &'a BTreeMap<ServerId, Server>,
     /// The operator's settings.
     pub coding: CodingSettings,
+    /// Rebuilds start at version 4.
+    pub feature_version: FeatureVersion,
     /// Time for which a single silent holder may return before its extents are converted.
     pub repair_delay: Duration,
     /// For comparisons with the times in the map and in descriptors.
@@ -46,7 +49,7 @@ pub enum FragmentHealth {
     Lost,
 }
 
-/// Why an extent is converted. Lower values go first.
+/// Why an extent is converted or rebuilt. Lower values go first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum ConversionReason {
     /// It tolerates no further loss.
@@ -76,6 +79,8 @@ pub struct Assessment {
     pub is_discarded: bool,
     /// `None` if it is not due for conversion.
     pub reason: Option<ConversionReason>,
+    /// The fragments to rebuild once it is due. Without any, it is converted.
+    pub rebuild_indexes: Vec<usize>,
     /// The time after which the passage of time alone may change `reason`.
     pub valid_duration: Duration,
 }
@@ -107,7 +112,7 @@ impl Assessment {
 impl Replica {
     /// Assesses the live `descriptor` with `version`, and starts the wait for the inventories of restarted holders.
     pub fn assess_extent(&mut self, version: Version, descriptor: &Descriptor, conditions: &Conditions) -> Assessment {
-        let Conditions { servers, coding, repair_delay, wall_time, uptime } = *conditions;
+        let Conditions { servers, coding, repair_delay, wall_time, uptime, .. } = *conditions;
         let receipts = &descriptor.receipts;
         let results = receipts.iter().enumerate();
         let results =
@@ -160,9 +165,14 @@ impl Replica {
             is_damaged: false,
             is_discarded,
             reason,
+            rebuild_indexes: Vec::new(),
             valid_duration,
         };
         assessment.is_damaged = self.check_damage(version, &assessment);
+        // A holder that may still return is waited for, also if the extent is due for another reason.
+        if remaining_delay.is_zero() || reason.is_none() {
+            assessment.rebuild_indexes = plan_rebuild(descriptor, &assessment, conditions);
+        }
         assessment
     }
 

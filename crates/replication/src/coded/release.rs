@@ -19,7 +19,7 @@ const SPACE_NEED_LIFETIME: Duration = Duration::from_secs(30);
 pub struct InventoryAnswer {
     /// The offered fragments that no live descriptor names on the holder.
     pub released_keys: Vec<FragmentKey>,
-    /// Whether another fragment would have been released if it had been offered.
+    /// Whether another fragment would have been released if it had been offered, or if no rebuild had pinned it.
     pub has_unoffered_garbage: bool,
     /// Whether the health of a live descriptor's fragment has changed.
     pub has_new_evidence: bool,
@@ -37,7 +37,9 @@ impl Replica {
     ) -> InventoryAnswer {
         assert!(self.is_ready(), "a primary that is not ready cannot answer {holder:?}");
         assert_eq!(descriptors.versions, VersionRange::ALL, "a release needs all descriptors");
-        let mut unnamed_entries = BTreeMap::from_iter(entries.iter().map(|entry| (entry.key, entry)));
+        // The descriptors before and after a rebuild name the same fragments.
+        let entries = BTreeMap::from_iter(entries.iter().map(|entry| (entry.key, entry)));
+        let mut unnamed_entries = entries.clone();
         let mut answer = InventoryAnswer::default();
         for (version, descriptor) in descriptors.iter() {
             if !self.needs_fragments(*version) {
@@ -46,7 +48,8 @@ impl Replica {
             for (key, receipt) in
                 descriptor.iter_fragments().filter(|(_, receipt)| receipt.server_id == holder.server_id)
             {
-                let state = match unnamed_entries.remove(&key) {
+                unnamed_entries.remove(&key);
+                let state = match entries.get(&key) {
                     Some(entry) if entry.is_corrupt => FragmentState::Corrupt,
                     // The put may have followed the inventory.
                     _ if receipt.incarnation >= holder.incarnation => continue,
@@ -55,6 +58,10 @@ impl Replica {
                 };
                 answer.has_new_evidence |=
                     self.record_fragment_state(*version, key.index.into(), holder.incarnation, state);
+            }
+            for index in self.iter_pinned_indexes(*version, holder.server_id) {
+                record_coverage("inventory: rebuilt fragment kept");
+                answer.has_unoffered_garbage |= unnamed_entries.remove(&descriptor.get_fragment_key(index)).is_some();
             }
         }
         // An abandoned descriptor of a skipped member may name them.

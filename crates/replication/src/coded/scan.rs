@@ -6,7 +6,7 @@ use std::time::Duration;
 use epochfs_instrumentation::record_coverage;
 use epochfs_map::ServerState;
 use epochfs_protocol::coding::CodedGroupReport;
-use epochfs_types::{DataId, Epoch, GroupIndex, PARITY_COUNT, ServerId, Version};
+use epochfs_types::{DataId, Epoch, GroupIndex, PARITY_COUNT, REPLICA_COUNT, ServerId, Version};
 
 use super::{Conditions, ConversionReason, FragmentHealth, LiveDescriptors};
 use crate::Replica;
@@ -24,7 +24,7 @@ pub struct DueConversion {
     pub version: Version,
     /// Its group.
     pub group: GroupIndex,
-    /// The length of its payload.
+    /// The length of its payload. A rebuild has a third of the bytes that it writes, which cost as much.
     pub bytes: u64,
 }
 
@@ -61,8 +61,12 @@ impl Replica {
         for &(version, ref descriptor) in descriptors.iter() {
             let assessment = self.assess_extent(version, descriptor, conditions);
             let (report, bytes) = (&mut scan.report, descriptor.ranges.get_payload_bytes() as u64);
-            let create_conversion =
-                |reason| DueConversion { reason, data_id: descriptor.data_id, version, group, bytes };
+            let data_fragment_count = (descriptor.receipts.len() - PARITY_COUNT) as u64;
+            let rebuilt_bytes = assessment.rebuild_indexes.len() as u64 * bytes.div_ceil(data_fragment_count);
+            let create_conversion = |reason| {
+                let bytes = if rebuilt_bytes > 0 { rebuilt_bytes.div_ceil(REPLICA_COUNT as u64) } else { bytes };
+                DueConversion { reason, data_id: descriptor.data_id, version, group, bytes }
+            };
             let retry_delay = self.get_retry_time(version, &assessment).saturating_sub(conditions.uptime);
             if !retry_delay.is_zero() {
                 scan.valid_duration = scan.valid_duration.min(retry_delay);
@@ -88,6 +92,8 @@ impl Replica {
             report.due_bytes += bytes * u64::from(assessment.reason.is_some());
             report.requested_bytes += bytes * u64::from(conditions.coding.is_conversion_requested(descriptor));
             report.degraded_bytes += bytes * u64::from(unusable_count > 0);
+            report.rebuildable_bytes += bytes * u64::from(rebuilt_bytes > 0);
+            report.rebuild_fragment_bytes += rebuilt_bytes;
             report.max_unusable_fragment_count = report.max_unusable_fragment_count.max(unusable_count);
             report.has_shared_domain |= assessment.has_shared_domain;
             if assessment.is_damaged {

@@ -89,6 +89,7 @@ impl Primary {
         let conditions = Conditions {
             servers: &self.servers,
             coding: self.coding,
+            feature_version: FeatureVersion::LATEST,
             repair_delay,
             wall_time: get_time(seconds),
             uptime,
@@ -291,7 +292,14 @@ fn scan_of_newer_versions_keeps_the_evidence_about_older_ones() {
     let mut primary = Primary::new();
     primary.replica.record_fragment_state(VERSION, 0, Incarnation(1), FragmentState::Corrupt);
     let (servers, coding, [repair_delay, uptime]) = (&primary.servers, primary.coding, [Duration::ZERO; 2]);
-    let conditions = Conditions { servers, coding, repair_delay, wall_time: UNIX_EPOCH, uptime };
+    let conditions = Conditions {
+        servers,
+        coding,
+        feature_version: FeatureVersion::LATEST,
+        repair_delay,
+        wall_time: UNIX_EPOCH,
+        uptime,
+    };
     let descriptors = primary.replica.list_live_descriptors(&primary.index, GAP).unwrap();
     assert_eq!(
         primary.replica.scan_descriptors((GroupIndex(0), Epoch(2)), &descriptors, &conditions).report.coded_bytes,

@@ -9,7 +9,7 @@ use epochfs_protocol::coding::HasDescriptor;
 use epochfs_protocol::peer::{FetchPurpose, HoldPurpose};
 use epochfs_replication::{Assessment, Assignment, CodedIndex, ConversionReason, DueConversion, Phase};
 use epochfs_runtime::{Safeguard, is_safeguard_enabled, record_coverage, spawn};
-use epochfs_types::{Descriptor, GroupIndex, MAX_EXTENT_BYTES, REPLICA_COUNT, Version};
+use epochfs_types::{Descriptor, FeatureVersion, GroupIndex, MAX_EXTENT_BYTES, REPLICA_COUNT, Version};
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
@@ -18,6 +18,7 @@ use super::get_conditions;
 use super::reconstruction::{DecodedRanges, HolderSource, Interruption};
 use crate::append::{Replication, Replicator};
 use crate::deletion::Deleter;
+use crate::holder::Holder;
 use crate::node::{CALL_TIMEOUT, HOLD_TIMEOUT, Node};
 use crate::pacer::{Activity, Fetch, POLL_INTERVAL, Priority};
 use crate::space::{Reservation, reserve_peer_space};
@@ -28,21 +29,22 @@ const MAX_CONCURRENT_CONVERSIONS: usize = 8;
 /// Limit on the span of one record. A checkpoint that starts finds about three of them in each disk's queue.
 const MAX_RECORD_BYTES: u64 = 1 << 20;
 
-/// The conversion of one extent, in one phase of its group.
-struct Job {
-    group: GroupIndex,
-    phase: Phase,
-    version: Version,
-    descriptor: Arc<Descriptor>,
+/// The conversion or rebuild of one extent, in one phase of its group.
+pub(super) struct Job {
+    pub group: GroupIndex,
+    pub phase: Phase,
+    pub version: Version,
+    pub descriptor: Arc<Descriptor>,
 }
 
 /// Runs the conversions of the groups whose primary is this server.
 pub struct Converter {
-    node: Arc<Node>,
-    replicator: Arc<Replicator>,
+    pub(super) node: Arc<Node>,
+    pub(super) replicator: Arc<Replicator>,
     deleter: Arc<Deleter>,
     fetcher: Arc<Fetcher>,
-    transfer_source: Arc<TransferSource>,
+    pub(super) transfer_source: Arc<TransferSource>,
+    pub(super) holder: Arc<Holder>,
     queue: Mutex<ConversionQueue>,
     max_running_count: usize,
 }
@@ -54,6 +56,7 @@ impl Converter {
         deleter: &Arc<Deleter>,
         fetcher: &Arc<Fetcher>,
         transfer_source: &Arc<TransferSource>,
+        holder: &Arc<Holder>,
         budget_bytes: usize,
     ) -> Arc<Self> {
         Arc::new(Self {
@@ -62,6 +65,7 @@ impl Converter {
             deleter: deleter.clone(),
             fetcher: fetcher.clone(),
             transfer_source: transfer_source.clone(),
+            holder: holder.clone(),
             queue: Mutex::default(),
             // Each has the fragments and the payload in memory.
             max_running_count: (budget_bytes / (2 * MAX_EXTENT_BYTES as usize)).clamp(1, MAX_CONCURRENT_CONVERSIONS),
@@ -103,6 +107,7 @@ impl Converter {
                 locked.record_space_failure(uptime);
             }
         }
+        groups.lock(group).pin_fragments(version, Default::default());
         self.update_queue(|queue| queue.finish_conversion(&due));
         groups.scan_requests.request_scans([group]);
     }
@@ -112,7 +117,14 @@ impl Converter {
         if assessment.lacks_fragments() && !assessment.is_damaged && !assessment.is_discarded {
             return self.confirm_damage(job).await;
         }
-        let purpose = self.wait_for_start(job).await?;
+        if let Some(spares) = self.select_spares(job, &assessment.rebuild_indexes).await {
+            return Box::pin(self.rebuild_fragments(job, spares)).await;
+        }
+        let written_bytes = (REPLICA_COUNT * job.descriptor.ranges.get_payload_bytes()) as u64;
+        let purpose = self.wait_for_start(job, written_bytes).await?;
+        if self.assess_job(job)?.rebuild_indexes != assessment.rebuild_indexes {
+            return Err(Interruption::Cancelled);
+        }
         self.pull_newer_extents(job).await?;
         let (version, descriptor, health) = (job.version, &*job.descriptor, &self.assess_job(job)?.fragments);
         let ranges = self.node.groups.lock(job.group).list_newest_ranges(version, descriptor);
@@ -151,14 +163,14 @@ impl Converter {
         Ok(())
     }
 
-    fn assess_job(&self, job: &Job) -> Result<Assessment, Interruption> {
+    pub(super) fn assess_job(&self, job: &Job) -> Result<Assessment, Interruption> {
         let mut locked = self.node.groups.lock_in_phase(job.group, job.phase).ok_or(Interruption::Cancelled)?;
         locked.find_live_descriptor(&locked, job.version).ok_or(Interruption::Cancelled)?;
         let view = self.node.follower.get_view().clone();
         Ok(locked.assess_extent(job.version, &job.descriptor, &get_conditions(&self.node, &view)))
     }
 
-    async fn pull_newer_extents(&self, job: &Job) -> Result<(), Interruption> {
+    pub(super) async fn pull_newer_extents(&self, job: &Job) -> Result<(), Interruption> {
         let is_pulled = !is_safeguard_enabled(Safeguard::ConversionPull)
             || self.fetcher.pull_newer_extents(job.phase, job.version, &job.descriptor).await;
         if is_pulled { Ok(()) } else { Err(Interruption::Failed) }
@@ -201,29 +213,41 @@ impl Converter {
     }
 
     /// Waits until the job may read its fragments. One that is not urgent yields to clients, and then to backfill.
-    async fn wait_for_start(&self, job: &Job) -> Result<FetchPurpose, Interruption> {
+    pub(super) async fn wait_for_start(&self, job: &Job, written_bytes: u64) -> Result<FetchPurpose, Interruption> {
         let pacer = &self.node.pacer;
         loop {
-            let (fetch, settings) = self.describe_work(job, job.descriptor.ranges.get_payload_bytes() as u64)?;
+            let (fetch, settings) = self.describe_work(job, written_bytes.div_ceil(REPLICA_COUNT as u64))?;
             let is_urgent = pacer.is_urgent(&fetch, &settings);
             if !is_urgent && pacer.has_writes_or_backfill() {
                 sleep(POLL_INTERVAL).await;
             } else if pacer.request_start(&fetch, &settings).await {
-                return Ok(if is_urgent { FetchPurpose::UrgentBackfill } else { FetchPurpose::PacedBackfill });
+                return Ok(self.select_purpose(&fetch, &settings));
             }
         }
     }
 
-    /// Returns when the extent cannot be decoded any more, or when a paced job is urgent or delays a more urgent one.
+    /// Returns the pace at which the holders serve `fetch`.
+    fn select_purpose(&self, fetch: &Fetch, settings: &MigrationSettings) -> FetchPurpose {
+        match self.node.pacer.get_share_divisor(fetch, settings) {
+            None => FetchPurpose::PacedBackfill,
+            Some(share_divisor @ 1..) if self.node.follower.get_view().feature_version >= FeatureVersion::V4 => {
+                FetchPurpose::SharedBackfill { share_divisor }
+            }
+            Some(_) => FetchPurpose::UrgentBackfill,
+        }
+    }
+
+    /// Returns when the extent cannot be decoded any more, or when a paced job needs another pace or delays a more urgent one.
     ///
     /// A holder delays a paced fetch while it has writes, and those may be waiting for the space that conversions free.
-    async fn wait_for_outdated_fetch(&self, job: &Job, purpose: FetchPurpose) {
-        let may_yield =
-            || self.describe_work(job, 0).is_ok_and(|(fetch, settings)| !self.node.pacer.is_urgent(&fetch, &settings));
+    pub(super) async fn wait_for_outdated_fetch(&self, job: &Job, purpose: FetchPurpose) {
+        let has_same_pace = || {
+            self.describe_work(job, 0).is_ok_and(|(fetch, settings)| self.select_purpose(&fetch, &settings) == purpose)
+        };
         loop {
             sleep(POLL_INTERVAL).await;
             if !self.assess_job(job).is_ok_and(|assessment| assessment.may_decode() || assessment.is_discarded)
-                || (purpose == FetchPurpose::PacedBackfill && !may_yield())
+                || (purpose != FetchPurpose::UrgentBackfill && !has_same_pace())
             {
                 return;
             }
@@ -250,7 +274,11 @@ impl Converter {
     }
 
     /// Reserves `bytes` on the other members that may lack the descriptor, which has reserved them on the rest.
-    async fn reserve_member_space(&self, job: &Job, bytes: u64) -> Result<[Option<Reservation>; 2], Interruption> {
+    pub(super) async fn reserve_member_space(
+        &self,
+        job: &Job,
+        bytes: u64,
+    ) -> Result<[Option<Reservation>; 2], Interruption> {
         let active =
             self.node.groups.lock(job.group).get_primary_configuration().cloned().ok_or(Interruption::Cancelled)?;
         let peers = self.node.peers.get_other_members(&active).ok_or(Interruption::Cancelled)?;

@@ -1,4 +1,4 @@
-//! Fetches the fragments of an extent for its conversion.
+//! Fetches the fragments of an extent for its conversion or rebuild.
 //!
 //! Unlike a client's reads, these fetches can yield to the holders' clients, and do not count as client load.
 
@@ -43,9 +43,13 @@ pub struct HolderSource<'a> {
 impl HolderSource<'_> {
     /// Returns the bytes at the file offsets `ranges`, verified with the descriptor's checksums.
     pub async fn fetch_ranges(&self, ranges: Vec<Range<u64>>) -> Result<DecodedRanges, Interruption> {
-        let range_chunks =
-            decode_ranges(self.descriptor, &ranges, self).await.map_err(|error| self.report_failure(error))?;
+        let range_chunks = self.fetch_chunks(&ranges).await?;
         Ok(DecodedRanges { ranges, payloads: range_chunks.iter().map(|chunks| concatenate_chunks(chunks)).collect() })
+    }
+
+    /// Like [`Self::fetch_ranges`], but returns the chunks of each range.
+    pub async fn fetch_chunks(&self, ranges: &[Range<u64>]) -> Result<Vec<Vec<Bytes>>, Interruption> {
+        decode_ranges(self.descriptor, ranges, self).await.map_err(|error| self.report_failure(error))
     }
 
     /// Like [`Self::fetch_ranges`], but omits each block that cannot be decoded although all holders have answered.
@@ -71,7 +75,7 @@ impl HolderSource<'_> {
         }
         let Descriptor { group, data_id, .. } = self.descriptor;
         let cause = format_args!("group {group}, data ID {data_id}: {error}");
-        self.node.groups.failure_log.log_failure("convert a coded extent", cause);
+        self.node.groups.failure_log.log_failure("decode a coded extent", cause);
         Interruption::Failed
     }
 
@@ -95,11 +99,17 @@ impl FragmentSource for HolderSource<'_> {
         let (epoch, purpose) = (self.node.follower.get_view().epoch, self.purpose);
         let request =
             FetchFragment { server_id, epoch, key, offset: range.start as u32, length: range.len() as u32, purpose };
-        let (FetchedFragment { incarnation, result }, payload) =
-            self.call_holder(request).await.map_err(|refusal| {
-                self.was_busy.fetch_or(refusal == Some(PeerRefusal::Busy), Ordering::Relaxed);
-                CodedReadError::Unreachable
-            })?;
+        let (FetchedFragment { incarnation, result }, payload) = loop {
+            match self.call_holder(request).await {
+                Ok(reply) => break reply,
+                // The other holders have spent their shares on this extent, and this one's turn will come.
+                Err(Some(PeerRefusal::Busy)) if matches!(purpose, FetchPurpose::SharedBackfill { .. }) => {}
+                Err(refusal) => {
+                    self.was_busy.fetch_or(refusal == Some(PeerRefusal::Busy), Ordering::Relaxed);
+                    return Err(CodedReadError::Unreachable);
+                }
+            }
+        };
         result.map(|checksums| (payload, checksums)).map_err(|state| {
             self.node.groups.lock(key.group).record_fragment_state(self.version, index, incarnation, state);
             CodedReadError::Unreadable

@@ -219,12 +219,19 @@ impl Tracker {
         previous: &[(Version, Arc<Descriptor>)],
         current: &[(Version, Arc<Descriptor>)],
     ) {
+        // A rebuild retains most holders.
+        let last_version = previous.last().map_or(Version::MAX, |(version, _)| *version);
+        let new_descriptors = &current[current.partition_point(|(version, _)| *version <= last_version)..];
+        let new_fragments = new_descriptors.iter().flat_map(|(_, descriptor)| descriptor.iter_fragments());
+        let retained_fragments = BTreeSet::from_iter(new_fragments.map(|(key, receipt)| (key, receipt.server_id)));
         for (version, descriptor) in previous {
             if current.binary_search_by_key(version, |entry| entry.0).is_err()
                 && !self.deleter.is_recently_deleted(descriptor.data_id)
             {
-                for receipt in &descriptor.receipts {
-                    self.releasable_groups.entry(receipt.server_id).or_default().insert(descriptor.group);
+                for (key, receipt) in descriptor.iter_fragments() {
+                    if !retained_fragments.contains(&(key, receipt.server_id)) {
+                        self.releasable_groups.entry(receipt.server_id).or_default().insert(descriptor.group);
+                    }
                 }
             }
         }

@@ -25,18 +25,18 @@ pub(super) async fn save_after_backup(injector: &Injector) -> (ScriptedWrite, Di
     (write, backups.swap_remove(index))
 }
 
-/// A holder restarts with a disk that lacks its fragment. The health is not `ok` until the extent has three copies.
+/// A holder restarts with a disk that lacks its fragment. The health is not `ok` until the extent is repaired.
 pub async fn holder_with_an_old_disk(injector: Arc<Injector>) {
     let (write, backup) = save_after_backup(&injector).await;
     sleep(REACTION_TIME).await;
     injector.apply_disk_loss(backup, DiskLoss::OldDisks);
     delay_maps(&injector, check_statuses(&injector.cluster, MESSAGE_DELAY)).await;
     check_statuses(&injector.cluster, REACTION_TIME).await;
-    write.wait_for_release().await;
+    write.wait_for_repair().await;
     write.check_contents().await;
 }
 
-/// A holder finds its fragment corrupt, and the primary that it tells is replaced before it can convert the extent.
+/// A holder finds its fragment corrupt, and the primary that it tells is replaced before it can repair the extent.
 pub async fn corrupt_fragment_and_a_new_primary(injector: Arc<Injector>) {
     let (cluster, write) = (&injector.cluster, ScriptedWrite::create_saved(&injector.cluster).await);
     let (key, receipt) = write.descriptor.iter_fragments().next().expect("the width is positive");
@@ -50,7 +50,12 @@ pub async fn corrupt_fragment_and_a_new_primary(injector: Arc<Injector>) {
             let is_ok = cluster.fetch_status().await.health == Health::Ok;
             let extents = list_members(cluster).await.map(|member| member.find_newest_extent(write.get_address()));
             let is_converted = extents.iter().any(|extent| matches!(extent, Some((_, None))));
-            assert!(!is_ok || is_converted, "false health: it is ok, although a holder has found {key:?} corrupt");
+            let is_repaired = is_converted
+                || write.holders[0].has_valid_fragment(&key)
+                || extents.iter().flatten().any(|(_, descriptor)| {
+                    descriptor.as_ref().is_some_and(|descriptor| descriptor.receipts[0].server_id != receipt.server_id)
+                });
+            assert!(!is_ok || is_repaired, "false health: it is ok, although a holder has found {key:?} corrupt");
             sleep(POLL_INTERVAL).await;
         }
     };
@@ -77,7 +82,7 @@ pub async fn verification_of_a_corrupt_parity(injector: Arc<Injector>) {
     injector.cluster.create_admin_client().verify_copies(|_, _| {}).await.expect("the services are up");
     let is_unnoticed = write.holders[index].has_valid_fragment(&write.descriptor.get_fragment_key(index));
     assert!(!is_unnoticed, "unverified fragment: the fragment with index {index} is corrupt");
-    write.wait_for_release().await;
+    write.wait_for_repair().await;
     write.check_contents().await;
 }
 

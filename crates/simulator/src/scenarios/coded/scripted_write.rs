@@ -14,10 +14,10 @@ use epochfs_types::{
 };
 use tokio::time::sleep;
 
-use super::{POLL_INTERVAL, STRIPE_BYTES, check_range, generate_data, save_range, wait_until};
+use super::{POLL_INTERVAL, STRIPE_BYTES, check_range, generate_data, list_members, save_range, wait_until};
 use crate::cluster::{ATTEMPT_TIMEOUT, Cluster, create_endpoint};
 use crate::faults::Injector;
-use crate::node::Node;
+use crate::node::{Node, NodeKind};
 use crate::stored_data::ByteAddress;
 use crate::workloads::markers::{MARKER_PATH, Marker};
 
@@ -171,6 +171,37 @@ impl ScriptedWrite {
     pub fn count_fragments(&self) -> usize {
         let fragments = self.descriptor.iter_fragments().zip(&self.holders);
         fragments.filter(|((key, _), holder)| holder.has_fragment(key)).count()
+    }
+
+    /// Returns the number of fragments on all servers, which includes rebuilt ones.
+    pub fn count_all_fragments(&self) -> usize {
+        let nodes = self.cluster.list_nodes(&[NodeKind::Storage]);
+        let count_copies = |(key, _)| nodes.iter().filter(|node| node.has_fragment(&key)).count();
+        self.descriptor.iter_fragments().map(count_copies).sum()
+    }
+
+    pub fn get_fragment_bytes(&self) -> u64 {
+        self.fragments[0].chunks.iter().map(|chunk| chunk.len() as u64).sum()
+    }
+
+    /// Waits until all members have a copy, or a descriptor whose fragments are valid and on servers that are up.
+    ///
+    /// Returns that descriptor.
+    pub async fn wait_for_repair(&self) -> Option<Arc<Descriptor>> {
+        loop {
+            let (map, members) = (self.cluster.fetch_map().await, list_members(&self.cluster).await);
+            let [first, second, third] = members.map(|member| member.find_newest_extent(self.get_address()));
+            let is_valid = |(key, receipt): (_, Receipt)| {
+                self.cluster.find_server(&map, receipt.server_id).is_some_and(|node| {
+                    node.has_valid_fragment(&key) && map.servers[&receipt.server_id].down_since.is_none()
+                })
+            };
+            match Some(first).filter(|first| *first == second && *first == third).flatten() {
+                Some((_, None)) => return None,
+                Some((_, Some(descriptor))) if descriptor.iter_fragments().all(is_valid) => return Some(descriptor),
+                _ => sleep(POLL_INTERVAL).await,
+            }
+        }
     }
 
     /// Makes the holder of the fragment with `index` send an inventory.
