@@ -53,7 +53,6 @@ async fn start_server(service: ServiceClient, index: u64) -> Result<Box<dyn List
         failure_domain: Some(format!("rack-{}", index % RACK_COUNT)),
         capacity_bytes: 1 << 40,
         mount_points: Default::default(),
-        transferred_bytes: 0,
         saved_revision: Default::default(),
         saved_activation_epoch: Default::default(),
         is_copy: false,
@@ -61,6 +60,7 @@ async fn start_server(service: ServiceClient, index: u64) -> Result<Box<dyn List
     };
     let registration = service.call_leader(&request, TIMEOUT).await?;
     let heartbeat = Heartbeat {
+        transferred_bytes: 0,
         member: registration.map_err(|refusal| format!("{refusal:?}"))?.member,
         revision: Revision(0),
         log_position: 0,

@@ -97,10 +97,11 @@ impl Converter {
         purpose: FetchPurpose,
     ) -> Result<(), Option<PeerRefusal>> {
         let request = AdmitFragment { server_id, bytes: get_fragment_bytes(job), purpose };
-        Ok(match self.node.peers.get_peer(server_id) {
-            Some(peer) => peer.call_watched(&request, CALL_TIMEOUT).await.ok_or(None)??,
-            None => self.holder.clone().handle_admit_fragment(request).await?,
-        })
+        let result = match self.node.peers.get_peer(server_id) {
+            Some(peer) => peer.call_watched(&request, CALL_TIMEOUT).await.ok_or(None)?,
+            None => self.holder.clone().handle_admit_fragment(request).await,
+        };
+        result.map_err(Some)
     }
 
     async fn store_fragment(

@@ -80,7 +80,8 @@ pub async fn verification_of_a_corrupt_parity(injector: Arc<Injector>) {
     let index = write.holders.len() - injector.cluster.world.draw_value(1..=2);
     write.corrupt_fragment(&injector, index);
     injector.cluster.create_admin_client().verify_copies(|_, _| {}).await.expect("the services are up");
-    let is_unnoticed = write.holders[index].has_valid_fragment(&write.descriptor.get_fragment_key(index));
+    // The holder may have its rebuilt fragment already.
+    let is_unnoticed = injector.cluster.world.get_coverage_count("store_corrupt_fragment") == 0;
     assert!(!is_unnoticed, "unverified fragment: the fragment with index {index} is corrupt");
     write.wait_for_repair().await;
     write.check_contents().await;
