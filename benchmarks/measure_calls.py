@@ -48,7 +48,7 @@ def measure_copy(first: Path, second: Path) -> float:
 
 
 def measure_unbuffered_writes(first: Path, second: Path) -> float:
-    """8 threads on each mount write 200 pages each, in random order, which no claim can cover."""
+    """8 threads on each mount write 200 pages each, in random order, so that each needs a claim."""
     data, indexes = os.urandom(3200 * PAGE_BYTES), random.sample(range(3200), 3200)
     (first / "file").write_bytes(bytes(len(data)))
     with open(first / "file", "r+b") as first_file, open(second / "file", "r+b") as second_file:

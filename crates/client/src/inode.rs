@@ -3,6 +3,7 @@
 mod allocation;
 mod attributes;
 mod buffer;
+mod claims;
 mod conditional_write;
 mod extension;
 mod fetch;
@@ -36,17 +37,17 @@ use epochfs_protocol::metadata::{Attributes, Contents, GetAttributes, InodeId, L
 use epochfs_runtime::record_coverage;
 use epochfs_types::{BLOCK_SIZE_BYTES, Epoch, RequestId};
 use parking_lot::Mutex;
-use tokio::sync::{RwLock, watch};
+use tokio::sync::{Notify, RwLock, watch};
 use tokio::time::Instant;
 
 use self::buffer::WriteBuffer;
+use self::claims::Claims;
 use self::conditional_write::StripeToken;
 use self::invalidation::InvalidationState;
 use self::lease::Handle;
 use self::lease_guards::GuardSender;
 use self::lease_queue::LeaseQueue;
 use self::locks::LockState;
-use self::ranges::Claims;
 use self::size::SizeState;
 use crate::Error;
 use crate::session::Session;
@@ -71,6 +72,8 @@ pub(crate) struct Inode {
     buffering_lock: RwLock<()>,
     /// The lowest index of a write that has not finished.
     unfinished_write_index: watch::Sender<u64>,
+    /// Signals the answer to a recall of claims.
+    recall_answered: Notify,
     locks: LockState,
     /// Whether the last cached read found a coded extent, so that descriptors are worth caching.
     was_last_read_coded: Arc<AtomicBool>,
@@ -140,6 +143,7 @@ impl Inode {
             append_mutex: Default::default(),
             buffering_lock: RwLock::default(),
             unfinished_write_index: watch::Sender::default(),
+            recall_answered: Notify::new(),
             locks: LockState::default(),
             was_last_read_coded: Arc::default(),
             state: Mutex::new(state),

@@ -23,7 +23,7 @@ pub struct ClientOptions {
     pub min_coded_write_bytes: u64,
     /// Upper limit of the cached and prefetched file data.
     pub read_cache_bytes: u64,
-    /// Buffers the writes to a shared file even if it has readers, or the writes follow no pattern.
+    /// Buffers the writes to a shared file even if it has readers.
     ///
     /// Each such write otherwise waits for a round trip; with 47,008-byte records the option gains a factor of 4.6
     /// (`journal/shared-writes.md`). It is off because other clients then see a write only after `sync`, `close` or an

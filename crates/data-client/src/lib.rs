@@ -8,6 +8,7 @@
 //! Invariant: the epoch of the cached map never decreases.
 
 mod allocation;
+mod claims;
 mod client;
 mod error;
 mod file_size;

@@ -2,10 +2,12 @@
 //!
 //! All clients overwrite and read the blocks of one shared file, through descriptors that stay open, and a few blocks
 //! get most of the traffic. Each also saves checkpoint files, reads those of the others, and deletes its old ones.
+//! Nobody reads a second shared file until the end, so its writes are buffered under claims.
 
 use std::collections::VecDeque;
 use std::fs::{self, File};
 use std::io::{self, Write};
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::thread;
@@ -24,6 +26,12 @@ const SHARED_BLOCK_COUNT: u64 = 2048;
 const MAX_BLOCKS_PER_WRITE: u64 = 20;
 /// One thread observes the epoch, one handles checkpoints, and the others use the shared file.
 const THREAD_COUNT: u64 = 5;
+/// A further thread writes the second shared file. Its ID is this plus the index of its client.
+const FIRST_SLAB_THREAD_ID: u64 = 1 << 20;
+/// The blocks of that file, which follow those of the first in the history.
+const SLAB_BLOCKS: Range<u64> = SHARED_BLOCK_COUNT..SHARED_BLOCK_COUNT + 4096;
+/// All clients advance by one block in this time, so no later write hides a reordering from the final read.
+const SLAB_BLOCK_TIME: Duration = Duration::from_millis(200);
 const OBSERVATION_INTERVAL: Duration = Duration::from_millis(20);
 /// Number of recent checkpoints that a client keeps, beside every [`RETAINED_CHECKPOINT_INTERVAL`]th one.
 const RECENT_CHECKPOINT_COUNT: usize = 8;
@@ -63,23 +71,30 @@ pub fn run_load(client: &ClientArguments, metrics_url: &str, is_running: &(dyn F
         }
     };
     thread::scope(|scope| {
-        let threads: Vec<_> =
+        let mut threads: Vec<_> =
             (0..THREAD_COUNT).map(|thread_index| scope.spawn(move || run_thread(thread_index))).collect();
+        let slab_thread_id = FIRST_SLAB_THREAD_ID + client.client_index;
+        threads.push(scope.spawn(move || Worker::with_thread_id(client, slab_thread_id)?.run_slabs(is_running)));
         threads.into_iter().try_for_each(|thread| thread.join().expect("a worker does not panic"))
     })
 }
 
-/// Reads every block of the shared file and every checkpoint.
+/// Reads every block of the shared files and every checkpoint.
 pub fn read_everything(client: &ClientArguments) -> Result<()> {
     let mut worker = Worker::new(client, 0)?;
     let file = File::open(client.mount_point.join("shared")).context("cannot open the shared file")?;
     (0..SHARED_BLOCK_COUNT).try_for_each(|block| worker.read_block(&file, block))?;
+    let file = File::open(client.mount_point.join("slabs")).context("cannot open the file of slabs")?;
+    SLAB_BLOCKS.into_iter().try_for_each(|block| worker.read_block(&file, block))?;
     worker.list_checkpoints()?.into_iter().try_for_each(|checkpoint_id| worker.read_checkpoint(checkpoint_id))
 }
 
 impl<'a> Worker<'a> {
     fn new(client: &'a ClientArguments, thread_index: u64) -> Result<Self> {
-        let thread_id = client.client_index * THREAD_COUNT + thread_index;
+        Self::with_thread_id(client, client.client_index * THREAD_COUNT + thread_index)
+    }
+
+    fn with_thread_id(client: &'a ClientArguments, thread_id: u64) -> Result<Self> {
         let (recorder, generator) =
             (Recorder::create(&client.history_directory, thread_id)?, SmallRng::seed_from_u64(thread_id));
         Ok(Self { mount_point: &client.mount_point, recorder, generator, next_id: (thread_id << 32) + 1 })
@@ -120,6 +135,19 @@ impl<'a> Worker<'a> {
                 2..8 => self.write_blocks(&file, block, 1)?,
                 _ => self.read_block(&file, block)?,
             }
+        }
+        self.sync_blocks(&file)
+    }
+
+    fn run_slabs(&mut self, is_running: &dyn Fn() -> bool) -> Result<()> {
+        let file = File::options().write(true).create(true).truncate(false).open(self.mount_point.join("slabs"))?;
+        while is_running() {
+            let block_index = get_time() / SLAB_BLOCK_TIME.as_micros() as u64 + self.generator.random_range(0..3);
+            match self.generator.random_range(0..20) {
+                0 => self.sync_blocks(&file)?,
+                _ => self.write_blocks(&file, SLAB_BLOCKS.start + block_index % SLAB_BLOCKS.count() as u64, 1)?,
+            }
+            thread::sleep(SLAB_BLOCK_TIME.mul_f64(self.generator.random()));
         }
         self.sync_blocks(&file)
     }

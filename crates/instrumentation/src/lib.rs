@@ -153,6 +153,14 @@ pub enum Safeguard {
     WriteFence,
     /// The `Range` leases of waiting opens end when an `Exclusive` holder becomes `Uncached`.
     RangeRevocation,
+    /// A client answers the recall of a claim only after it has saved its writes there.
+    ClaimRecall,
+    /// A client discards a grant that a recall may have overtaken.
+    ClaimTicket,
+    /// A server grants no claim in a table that it has forgotten.
+    ClaimTableIdentity,
+    /// A file gets other grantors only after all sessions have saved their writes and dropped their claims.
+    GrantorReplacement,
     /// A demand is granted only after the conflicting leases have been released.
     LeaseRecall,
     /// A client releases a lease only after all of its guards have been dropped.

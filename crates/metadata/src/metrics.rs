@@ -18,6 +18,8 @@ pub struct Metrics {
     pub batch_sizes: Histogram,
     pub timed_out_sessions: Counter,
     pub size_queries: Counter,
+    pub claim_recalls: Counter,
+    pub grantor_replacements: Counter,
     pub truncations: Counter,
     pub invalidations: Counter,
     pub invalidation_timeouts: Counter,
@@ -30,6 +32,8 @@ impl Metrics {
             batch_sizes: Histogram::new(exponential_buckets(1.0, 4.0, 6)),
             timed_out_sessions: Counter::default(),
             size_queries: Counter::default(),
+            claim_recalls: Counter::default(),
+            grantor_replacements: Counter::default(),
             truncations: Counter::default(),
             invalidations: Counter::default(),
             invalidation_timeouts: Counter::default(),
@@ -39,6 +43,12 @@ impl Metrics {
         registry.register("batch_changes", "Changes in one Raft log entry", metrics.batch_sizes.clone());
         registry.register("timed_out_sessions", "Sessions evicted after a timeout", metrics.timed_out_sessions.clone());
         registry.register("size_queries", "Queries to a lease holder or the servers", metrics.size_queries.clone());
+        registry.register("claim_recalls", "Writes into another client's claim", metrics.claim_recalls.clone());
+        registry.register(
+            "grantor_replacements",
+            "Recalls of all claims on a file",
+            metrics.grantor_replacements.clone(),
+        );
         registry.register("truncations", "Truncations sent to the storage servers", metrics.truncations.clone());
         registry.register("invalidations", "Notifications of another client's save", metrics.invalidations.clone());
         registry.register(

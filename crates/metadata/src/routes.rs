@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use epochfs_protocol::allocation::FindAllocations;
+use epochfs_protocol::claims::{GetGrantors, RecallClaims};
 use epochfs_protocol::metadata::*;
 use epochfs_protocol::reclamation::{AnnounceServer, FindDeletedData, GetDeletions};
 use epochfs_protocol::{LeaderResponse, Method, Role};
@@ -71,9 +72,14 @@ impl Routes<'_> {
             "evict_client",
             |leader, request: EvictClient| async move { leader.evict_client(request).await },
         );
+        self.add_method("claim_ranges", |_, _: ClaimRanges| async { Ok(None) });
         self.add_method(
-            "claim_ranges",
-            |leader, request: ClaimRanges| async move { leader.claim_ranges(request).await },
+            "get_grantors",
+            |leader, request: GetGrantors| async move { leader.get_grantors(request).await },
+        );
+        self.add_method(
+            "recall_claims",
+            |leader, request: RecallClaims| async move { leader.recall_claims(request).await },
         );
         self.add_method("raise_feature_version", |leader, request: RaiseMetadataVersion| async move {
             leader.raise_feature_version(request.0).await

@@ -32,7 +32,7 @@
 //!
 //! A session has one [`Lease`] on an open file. Its first open can have a [`Grant`]; otherwise it is `Suspended`, and
 //! sends `DemandLease` for each access that its lease does not allow. It answers [`Notification::RecallLease`] with
-//! `ReleaseLease`. A session under a `Range` lease buffers the writes that lie in its [`ClaimRanges`], and demands
+//! `ReleaseLease`. A session under a `Range` lease buffers the writes that lie in its [claims](crate::claims), and demands
 //! another lease for any other access.
 //!
 //! Until the first demand on an open file, which needs feature version 4, each handle has a lease instead, and the client

@@ -8,6 +8,7 @@ mod handovers;
 mod locks;
 pub mod markers;
 mod namespace;
+mod slabs;
 mod streams;
 mod times;
 mod tracked_file;
@@ -45,6 +46,7 @@ pub struct ActorCounts {
     pub locks: usize,
     pub markers: usize,
     pub namespace: usize,
+    pub slabs: usize,
     pub streams: usize,
     pub times: usize,
 }
@@ -62,6 +64,7 @@ impl ActorCounts {
             locks: draw_count(2),
             markers: 1,
             namespace: draw_count(1),
+            slabs: 0,
             streams: draw_count(4),
             times: draw_count(3),
         };
@@ -111,6 +114,7 @@ impl Workloads {
         this.add_workload(Arc::new(locks::LockWorkload::new(cluster)), counts.locks);
         this.add_workload(Arc::new(markers::MarkerWorkload(cluster.clone())), counts.markers);
         this.add_workload(Arc::new(namespace::NamespaceWorkload::new(cluster)), counts.namespace.min(1));
+        this.add_workload(Arc::new(slabs::SlabWorkload::new(cluster)), counts.slabs);
         this.add_workload(Arc::new(streams::StreamWorkload::new(cluster)), counts.streams);
         this.add_workload(Arc::new(times::TimeWorkload::new(cluster)), counts.times);
         this

@@ -5,6 +5,7 @@
 //! | Process | `startup`, `server`, `node`, `group`, `heartbeat`, `metrics`, `failure_log` |
 //! | Map | `map_follower`, `fence`, `map_saver`, `map_file`, `map_offer` |
 //! | Writes | `write`, `record_content`, `retention`, `admission`, `window`, `append`, `peer`, `space` |
+//! | Order of shared writes | `claims`, `range_locks` |
 //! | Coded writes | `holder`, `coded` |
 //! | Reads | `read`, `confirmation`, `end_offset`, `stored_files` |
 //! | Requests for other servers | `relay` |
@@ -16,6 +17,7 @@ mod admission;
 mod append;
 mod backfill;
 mod backfill_reservations;
+mod claims;
 mod coded;
 mod confirmation;
 mod coordinator;

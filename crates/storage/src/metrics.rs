@@ -56,6 +56,7 @@ define_metrics! {
     directory_syncs: DirectoryCounters = "Syncs of file data in a data directory",
     directory_sync_seconds: DirectoryCounters = "Sum of the latencies of those syncs",
     client_written_bytes: Counter = "Bytes accepted from clients as a primary",
+    claim_requests: Counter = "Requests for claims on ranges of shared files",
     client_read_bytes: Counter = "Bytes returned to clients",
     write_duration_seconds: Histogram = "Time from the receipt of a replicated write or a commit until it is saved",
     put_duration_seconds: Histogram = "Time from the receipt of a fragment until it is synced",

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use epochfs_protocol::Method;
 use epochfs_protocol::allocation::{ListStoredRanges, WithholdSpace};
+use epochfs_protocol::claims::{OpenClaimTable, RequestClaim};
 use epochfs_protocol::coding::{CheckFragments, PutFragment, ReadFragment};
 use epochfs_protocol::storage::{
     FindStoredFiles, GetEndOffset, GetEndOffsets, LockRange, Read, Truncate, UnlockRange, Write,
@@ -18,6 +19,7 @@ use epochfs_transport::{Request, Responder, Router, ServiceClient};
 use crate::Options;
 use crate::append::Replicator;
 use crate::backfill::Backfill;
+use crate::claims::ClaimTables;
 use crate::coded::conversion::Converter;
 use crate::coded::inventory::InventorySender;
 use crate::coded::listing::DescriptorLister;
@@ -57,6 +59,7 @@ pub struct Server {
     pub unrepairable_reporter: UnrepairableReporter,
     transfer_source: Arc<TransferSource>,
     range_locks: Arc<RangeLocks>,
+    claim_tables: Arc<ClaimTables>,
     writer: Arc<Writer>,
     confirmer: Arc<Confirmer>,
     reader: Arc<Reader>,
@@ -91,6 +94,7 @@ impl Server {
         let transfer_source = TransferSource::new(&node, &repairer, budget_bytes / 2);
         let confirmer = Confirmer::new(&node);
         let range_locks = RangeLocks::new(&node);
+        let claim_tables = ClaimTables::new(&node, budget_bytes);
         let reader = Reader::new(&node, &fetcher, &repairer, &confirmer, &range_locks, read_budget.clone());
         let inventories = InventorySender::new(&node, &space, &deleter, options.coding_intervals);
         let holder = Holder::new(&node, &space, &inventories, read_budget.clone(), sync_latency);
@@ -125,6 +129,7 @@ impl Server {
             unrepairable_reporter,
             transfer_source,
             range_locks,
+            claim_tables,
             writer,
             confirmer,
             reader,
@@ -165,6 +170,10 @@ impl Server {
         routes.add_handler(&self.relay, Relay::handle_relayed::<CheckFragments>);
         routes.add_handler(&self.relay, Relay::handle_relayed::<LockRange>);
         routes.add_handler(&self.relay, Relay::handle_relayed::<UnlockRange>);
+        routes.add_handler(&self.relay, Relay::handle_relayed::<OpenClaimTable>);
+        routes.add_handler(&self.relay, Relay::handle_relayed::<RequestClaim>);
+        routes.add_method(&self.claim_tables, ClaimTables::handle_open_table);
+        routes.add_method(&self.claim_tables, ClaimTables::handle_request_claim);
         routes.add_method(&self.range_locks, RangeLocks::handle_lock_range);
         routes.add_method(&self.range_locks, RangeLocks::handle_unlock_range);
         routes.add_handler(&self.holder, Holder::handle_store_fragment);
@@ -200,6 +209,7 @@ impl Server {
         routes.add_method(&self.map_updater, MapUpdater::handle_get_namespace_record);
         self.relay.add_peer_handlers(&mut routes.router);
         routes.use_read_threads::<Read>();
+        routes.use_read_threads::<RequestClaim>();
         routes.use_read_threads::<ReadFragment>();
         routes.router
     }

@@ -219,8 +219,7 @@ impl Inode {
             return Ok(offset);
         }
         let pieces = self.split_into_pieces(offset, chunks)?;
-        let (previous_end_offset, _, predecessors) =
-            self.record_pattern(offset..end_offset, pattern, known_error_count);
+        let (previous_end_offset, predecessors) = self.record_pattern(offset..end_offset, pattern, known_error_count);
         self.check_hole(offset, known_error_count).await?;
         if self.get_lease() == Lease::Exclusive {
             if offset >= self.get_known_size().1 {

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use epochfs_protocol::metadata::{Lease, LeaseDemand, LockMode, MetadataError, RangePattern};
+use epochfs_protocol::metadata::{Lease, LeaseDemand, LockMode, MetadataError};
 use epochfs_runtime::{Backoff, Safeguard, is_safeguard_enabled, spawn};
 use epochfs_types::FeatureVersion;
 use tokio::sync::{RwLockReadGuard, RwLockWriteGuard, oneshot};
@@ -187,7 +187,7 @@ impl Inode {
                 Lease::Range if self.state.lock().claims.contains_range(&range) => return Ok(guard),
                 Lease::Range => {
                     drop(guard);
-                    if !self.claim_ranges(RangePattern::from_range(range.clone()), range.end).await? {
+                    if !self.claim_range(range.clone(), Vec::new()).await? {
                         demand = unclaimed_demand;
                     }
                 }

@@ -179,6 +179,12 @@ impl Session {
                 }
                 self.call_metadata(&ReportSize { query_id, uncommitted: None }).await
             }
+            Notification::RecallClaims { inode_id, offset, end_offset, query_id } => {
+                if let Some(inode) = self.find_inode(inode_id) {
+                    inode.release_claimed_range(offset..end_offset).await;
+                }
+                self.call_metadata(&ReportSize { query_id, uncommitted: None }).await
+            }
             Notification::Invalidate {
                 inode_id,
                 handle_id,

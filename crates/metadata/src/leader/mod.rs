@@ -45,7 +45,7 @@ use epochfs_runtime::get_random_u64;
 use links::LinkReports;
 pub use notifier::Notifier;
 use proposer::Proposal;
-use ranges::ClaimTables;
+use ranges::ClaimedFiles;
 use shared_queries::SharedQueries;
 use sizes::SizeQueries;
 use tokio::sync::{mpsc, watch};
@@ -81,7 +81,7 @@ pub struct Leader {
     timestamp_queries: SharedQueries<Option<Timestamp>>,
     open_backup: OpenBackup,
     last_restore_fence: backup::LastRestoreFence,
-    claim_tables: ClaimTables,
+    claimed_files: ClaimedFiles,
     allocations: Arc<allocations::Allocations>,
     upgraded_sessions: upgrade::UpgradedSessions,
     link_reports: LinkReports,
@@ -108,7 +108,7 @@ impl Leader {
         let (proposals, proposal_receiver) = mpsc::channel(proposer::QUEUE_CAPACITY);
         let (_stop_sender, stop_signal) = watch::channel(());
         let notifier = service.raft.get_state().attach_notifier();
-        let (size_queries, timestamp_queries, open_backup, claim_tables) = Default::default();
+        let (size_queries, timestamp_queries, open_backup, claimed_files) = Default::default();
         let leader = Arc::new(Self {
             service: service.clone(),
             term,
@@ -118,7 +118,7 @@ impl Leader {
             timestamp_queries,
             open_backup,
             last_restore_fence: Default::default(),
-            claim_tables,
+            claimed_files,
             allocations: Arc::default(),
             upgraded_sessions: Default::default(),
             link_reports: LinkReports::default(),
@@ -170,7 +170,7 @@ impl Leader {
             self.transfer_leadership_if_isolated(),
             self.run_batched_truncations(),
             self.run_tree_removals(),
-            self.sweep_claim_tables()
+            self.sweep_claimed_files()
         )
         .map(drop)
     }

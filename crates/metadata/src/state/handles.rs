@@ -1,7 +1,7 @@
 //! Opening and closing files, and the only functions that modify an [`OpenFile`]'s handles and status.
 
 use epochfs_protocol::metadata::{
-    Access, ClaimRanges, EntryName, InodeId, Lease, MetadataError, NewNode, NewPermissions, Notification, Opened,
+    Access, Contents, EntryName, InodeId, Lease, MetadataError, NewNode, NewPermissions, Notification, Opened,
     SizeCommit,
 };
 use epochfs_raft::StateError;
@@ -92,14 +92,18 @@ impl State {
         self.open_files.get(&inode_id).is_some_and(|file| file.summary.has_range_lease)
     }
 
+    /// Returns the number of sessions that have the file open.
+    pub fn count_file_holders(&self, inode_id: InodeId) -> usize {
+        self.open_files.get(&inode_id).map_or(0, |file| file.holders.len())
+    }
+
     /// Returns whether `session_id` has a `Range` handle of the file.
     pub fn is_range_holder(&self, inode_id: InodeId, session_id: SessionId) -> bool {
         self.get_holder(inode_id, session_id).is_ok_and(Holder::has_range_lease)
     }
 
     /// Returns whether `session_id` has a `Range` lease, and no other session can access the file without a claim.
-    pub fn may_claim_ranges(&self, request: &ClaimRanges) -> StateResult<bool> {
-        let ClaimRanges { session_id, inode_id, contents, .. } = *request;
+    pub fn may_claim_ranges(&self, session_id: SessionId, inode_id: InodeId, contents: Contents) -> StateResult<bool> {
         self.check_session(session_id)?;
         if !self.is_range_holder(inode_id, session_id) {
             return Ok(false);

@@ -1,4 +1,4 @@
-//! The byte ranges that sessions with a `Range` lease claim.
+//! Equally spaced records, and the claims of feature version 3.
 
 use std::ops::Range;
 
@@ -6,9 +6,6 @@ use epochfs_types::{Epoch, MAX_FILE_SIZE_BYTES, SessionId};
 use serde::{Deserialize, Serialize};
 
 use super::{Contents, InodeId};
-
-/// Records that are compared before two patterns with different strides are assumed to overlap.
-const MAX_COMPARED_RECORD_COUNT: usize = 16;
 
 /// Equally spaced records of a file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -43,41 +40,9 @@ impl RangePattern {
             && range.end <= self.end_offset
             && (range.start - self.offset) % self.stride_bytes + (range.end - range.start) <= self.record_bytes
     }
-
-    /// Returns an offset below which no byte belongs to both patterns, or `None` if no byte does.
-    ///
-    /// It is exact if the strides are equal, or if the first common byte is in an early record of either pattern.
-    pub fn find_first_overlap(&self, other: &Self) -> Option<u64> {
-        let start = self.offset.max(other.offset);
-        let mut offset = start;
-        for _ in 0..MAX_COMPARED_RECORD_COUNT {
-            let has_completed_period = self.stride_bytes == other.stride_bytes && offset - start >= self.stride_bytes;
-            if has_completed_period || offset >= self.end_offset.min(other.end_offset) {
-                return None;
-            }
-            let next_offset = other.find_next_byte(self.find_next_byte(offset)?)?;
-            if next_offset == offset {
-                break;
-            }
-            offset = next_offset;
-        }
-        Some(offset)
-    }
-
-    /// Returns the pattern's first byte from `offset` on, which must not be below the pattern's.
-    fn find_next_byte(&self, offset: u64) -> Option<u64> {
-        let position = (offset - self.offset) % self.stride_bytes;
-        let next_offset = if position < self.record_bytes { offset } else { offset - position + self.stride_bytes };
-        (next_offset < self.end_offset).then_some(next_offset)
-    }
 }
 
-/// Asks for the exclusive right to write the bytes of `pattern`. It changes no stored state.
-///
-/// The leader recalls the claims of other sessions below `required_end_offset`, and shortens the pattern so that it
-/// overlaps no others. The reply is `None` if the session must return its `Range` leases instead.
-///
-/// The client discards the grant if, after first sending the request, it has dropped its claims on the file.
+/// A claim of the previous release. The reply is always `None`, after which the session returns its `Range` leases.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ClaimRanges {
     /// The caller.
@@ -92,7 +57,7 @@ pub struct ClaimRanges {
     pub required_end_offset: u64,
 }
 
-/// A granted claim. It lasts until it is recalled or the session has no `Range` handle of the file.
+/// Unused. It keeps the encoding of the reply to [`ClaimRanges`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RangeGrant {
     /// The requested pattern, possibly with a lower `end_offset`.
@@ -104,38 +69,6 @@ pub struct RangeGrant {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    fn list_patterns() -> Vec<RangePattern> {
-        let mut patterns = Vec::new();
-        for (offset, end_offset) in [(0, 1), (0, 100), (1, 128), (2, 9), (5, 127), (40, 60)] {
-            for stride_bytes in 1..=7 {
-                let build_pattern = |record_bytes| RangePattern { offset, end_offset, record_bytes, stride_bytes };
-                patterns.extend((1..=stride_bytes).map(build_pattern));
-            }
-            patterns.push(RangePattern::from_range(offset..end_offset));
-        }
-        patterns
-    }
-
-    fn build_bitmap(pattern: &RangePattern) -> u128 {
-        let record_starts = (pattern.offset..pattern.end_offset).step_by(pattern.stride_bytes as usize);
-        let bytes = record_starts.flat_map(|start| start..pattern.end_offset.min(start + pattern.record_bytes));
-        bytes.fold(0, |bitmap, offset| bitmap | 1 << offset)
-    }
-
-    #[test]
-    fn overlap_is_never_missed_and_is_exact_for_equal_strides_and_single_records() {
-        let patterns = list_patterns();
-        for (first, second) in patterns.iter().flat_map(|first| patterns.iter().map(move |second| (first, second))) {
-            let common_bytes = build_bitmap(first) & build_bitmap(second);
-            let expected_offset = (common_bytes != 0).then(|| u64::from(common_bytes.trailing_zeros()));
-            let actual_offset = first.find_first_overlap(second);
-            assert!(actual_offset.unwrap_or(u64::MAX) <= expected_offset.unwrap_or(u64::MAX), "{first:?} {second:?}");
-            if first.stride_bytes == second.stride_bytes || first.offset + first.record_bytes >= first.end_offset {
-                assert_eq!(actual_offset, expected_offset, "{first:?} {second:?}");
-            }
-        }
-    }
 
     #[test]
     fn range_must_lie_within_one_record() {

@@ -120,7 +120,7 @@ pub enum Notification {
         /// Identifies the query.
         query_id: u64,
     },
-    /// The client must save the file's writes, drop its claims on it, and then send [`ReportSize`].
+    /// The client must save the file's writes, drop its claims on it and its grantors, and then send [`ReportSize`].
     RecallRanges {
         /// The file.
         inode_id: InodeId,
@@ -211,6 +211,17 @@ pub enum Notification {
         inode_id: InodeId,
         /// The open or `DemandLease` that granted the lease.
         granted_by: RequestId,
+    },
+    /// The client must drop its claims in a range, save its writes there, and then send [`ReportSize`].
+    RecallClaims {
+        /// The file.
+        inode_id: InodeId,
+        /// The start of the range.
+        offset: u64,
+        /// The end of the range, and of its region.
+        end_offset: u64,
+        /// Identifies the recall.
+        query_id: u64,
     },
 }
 

@@ -1,0 +1,106 @@
+//! Writers that buffer their writes under claims, while they, their grantors or the metadata leader fail.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use epochfs_client::{File, OpenOptions};
+use futures::future::join;
+use tokio::time::sleep;
+
+use super::administration::make_groups_idle;
+use super::{FAULT_PERIOD, run_without_error};
+use crate::faults::{Fault, Injector};
+use crate::node::{Node, NodeKind};
+use crate::settings::Settings;
+
+const STEP_TIME: Duration = Duration::from_millis(500);
+
+pub(super) fn use_slab_workload(settings: &mut Settings) {
+    (settings.client_count, settings.buffer_shared_writes) = (4, false);
+    (settings.actor_counts.slabs, settings.actor_counts.files) = (6, 1);
+}
+
+pub(super) fn use_idle_pool(settings: &mut Settings) {
+    make_groups_idle(settings);
+    (settings.server_count, settings.client_count, settings.buffer_shared_writes) = (4, 3, false);
+}
+
+/// Writers, grantors and leaders crash, pause and lose their connections, and the map changes.
+pub(super) async fn claims_during_faults(injector: Arc<Injector>) {
+    use Fault::*;
+    let failures = [Crash, TriggeredCrash, CleanRestart, Pause, Eviction, Partition, BrokenConnections, PacketDelay];
+    injector.inject_faults(&[&failures[..], &[AddServers, DrainServers]].concat(), 2 * FAULT_PERIOD).await;
+}
+
+/// One client's descriptor of a file.
+struct Writer {
+    node: Arc<Node>,
+    file: Arc<File>,
+}
+
+impl Writer {
+    async fn open(node: &Arc<Node>, path: &str) -> Self {
+        let path = path.to_owned();
+        let file = run_without_error(node, |client| async move { client.open_path(&path, OpenOptions::CREATE).await });
+        Self { node: node.clone(), file: Arc::new(file.await) }
+    }
+
+    async fn write_text(&self, offset: u64, text: &'static str) {
+        let file = self.file.clone();
+        run_without_error(&self.node, |_| async move { file.write(offset, text.into()).await }).await;
+    }
+
+    async fn save_writes(&self) {
+        let file = self.file.clone();
+        run_without_error(&self.node, |_| async move { file.sync().await }).await;
+    }
+}
+
+/// After each fault, a client overwrites a range that another one has just buffered under an older claim.
+pub(super) async fn overwrites_of_claimed_ranges(injector: Arc<Injector>) {
+    let cluster = &injector.cluster;
+    let [first_node, second_node, third_node] = cluster.world.take_items(cluster.list_nodes(&[NodeKind::Client]));
+    for round_index in 0..12 {
+        let path = format!("/claimed-{round_index}");
+        let first = Writer::open(&first_node, &path).await;
+        let mut second = Writer::open(&second_node, &path).await;
+        second.write_text(100, "two").await;
+        first.write_text(200, "one").await;
+        if round_index < 4 {
+            first.write_text(0, "one").await;
+        } else {
+            first.save_writes().await;
+            // The partition can hold the grant back until its recall is answered.
+            let delay = Duration::from_millis(cluster.world.draw_value(1..=3));
+            let delay_grant = async {
+                sleep(delay).await;
+                let write_second = async {
+                    sleep(STEP_TIME / 10).await;
+                    second.write_text(0, "two").await;
+                };
+                let nodes = [first.node.clone()];
+                join(injector.isolate_nodes(&nodes, &[NodeKind::Storage], sleep(STEP_TIME / 2)), write_second).await
+            };
+            join(first.write_text(0, "one"), delay_grant).await;
+        }
+        match round_index {
+            1 => injector.power_off_nodes(&cluster.list_nodes(&[NodeKind::Storage]), STEP_TIME).await,
+            2 => {
+                injector.power_off_nodes(&cluster.list_nodes(&[NodeKind::Metadata]), STEP_TIME).await;
+                // This client asks the new leader for grantors.
+                second = Writer::open(&third_node, &path).await;
+            }
+            3 => injector.drain_random_servers(1).await,
+            _ => {}
+        }
+        // The next write is the only buffered one, so it is sent after the other client's.
+        first.save_writes().await;
+        first.write_text(0, "old").await;
+        second.write_text(0, "new").await;
+        second.save_writes().await;
+        first.save_writes().await;
+        let file = second.file.clone();
+        let data = run_without_error(&second.node, |_| async move { file.read(0, 3).await }).await.concat();
+        assert_eq!(data, b"new", "an earlier write has replaced a later one in {path}");
+    }
+}

@@ -1,0 +1,103 @@
+"""Mounts that only write a shared file buffer their writes under claims, whatever their pattern and whichever node fails."""
+
+import os
+import signal
+
+import pytest
+from harness.cluster import (
+    find_leader,
+    get_json,
+    get_mount_path,
+    get_mount_point,
+    list_names,
+    run_epochfs,
+    signal_nodes,
+    start_cluster,
+    start_nodes,
+    stop_nodes,
+)
+from harness.environment import KIB
+from harness.files import read_file
+from harness.metrics import count_metadata_requests, sum_metric
+from harness.processes import Worker
+
+
+@pytest.mark.parametrize("placement", ["consecutive", "round-robin"])
+def test_uneven_slabs_are_coded_and_need_no_recall(placement):
+    start_cluster("--servers", 6, "--mounts", 2, "--groups", 16)
+    options = ["--pattern", "slabs", "--placement", placement, "--ranks", 4, "--size", "32MiB", "--seed", 1]
+    get_json("bench", "checkpoint", *map(get_mount_point, range(2)), *options, "--phase", "write,verify")
+    assert sum_metric("storage", "epochfs_storage_claim_requests_total") > 100
+    assert sum_metric("storage", "epochfs_storage_fragment_bytes") > 64 * KIB * KIB
+    assert count_metadata_requests("recall_claims") == 0
+
+
+def restart_servers():
+    stop_nodes(list_names("storage"))
+    start_nodes(list_names("storage"))
+
+
+def replace_server():
+    run_epochfs("local", "add-server", os.path.dirname(get_mount_point(0)))
+    run_epochfs("server", "drain", "storage-0", "--wait")
+    stop_nodes(["storage-0"])
+
+
+FAULTS = {
+    "restart_grantors": restart_servers,
+    "pause_grantor": lambda: signal_nodes(signal.SIGSTOP, ["storage-0"]),
+    "kill_leader": lambda: stop_nodes([find_leader("metadata")]),
+    "replace_server": replace_server,
+}
+
+
+def open_on_mounts(worker, mount_indexes):
+    paths = [get_mount_path(index, "file") for index in mount_indexes]
+    return [worker.evaluate_expression(f"os.open('{path}', os.O_WRONLY | os.O_CREAT)") for path in paths]
+
+
+def write_regions(worker, descriptor, data):
+    """Writes `data` into a region of each grantor."""
+    calls = f"[os.pwrite({descriptor}, {data!r}, index << 24) for index in range(3)]"
+    assert worker.evaluate_expression(calls, 120) == [len(data)] * 3
+
+
+def check_regions(mount_index, expected_data):
+    data = read_file(get_mount_path(mount_index, "file"))
+    assert [data[index << 24 :][: len(expected_data)] for index in range(3)] == [expected_data] * 3
+
+
+@pytest.mark.parametrize("fault", FAULTS)
+def test_later_write_replaces_a_buffered_one_after_a_fault(fault):
+    start_cluster("--servers", 4, "--mounts", 3, "--groups", 16)
+    worker = Worker()
+    first, second = open_on_mounts(worker, [0, 1])
+    write_regions(worker, second, b"111")
+    write_regions(worker, first, b"222")
+    FAULTS[fault]()
+    [third] = open_on_mounts(worker, [2])
+    write_regions(worker, first, b"333")
+    write_regions(worker, third, b"44")
+    write_regions(worker, second, b"5")
+    for descriptor in second, third, first:
+        assert worker.evaluate_expression(f"os.close({descriptor})", 120) is None
+    check_regions(1, b"543")
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGSTOP, signal.SIGKILL])
+def test_failed_writer_delays_only_writes_into_its_claims(signal_number):
+    is_killed = signal_number == signal.SIGKILL
+    start_cluster("--servers", 3, "--mounts", 2, "--groups", 16, "--session-timeout", "10s" if is_killed else "600s")
+    worker = Worker()
+    first, second = open_on_mounts(worker, [0, 1])
+    write_regions(worker, first, b"111")
+    assert worker.evaluate_expression(f"os.fsync({first})") is None
+    write_regions(worker, first, b"22")
+    signal_nodes(signal_number, ["mount-0"])
+    assert worker.evaluate_expression(f"os.pwrite({second}, b'other', 100)") == 5
+    worker.send_expression(f"[os.pwrite({second}, b'33', index << 24) for index in range(3)]")
+    signal_nodes(signal.SIGCONT, ["mount-0"])
+    assert worker.receive_result(120) == [2] * 3
+    assert worker.evaluate_expression(f"os.close({second})", 120) is None
+    check_regions(1, b"331")
+    assert read_file(get_mount_path(1, "file"))[100:105] == b"other"
