@@ -127,7 +127,7 @@ impl State {
         let coded_count = policies.iter().filter(|policy| policy.redundancy == Some(Redundancy::Coded)).count();
         let is_recorded = parents.0.iter().map(|(_, count)| count).sum::<u32>() == name_count;
         let (redundancy, redundancy_source) = match coded_count {
-            _ if !is_recorded => (Redundancy::Copies, PolicySource::UnrecordedName),
+            _ if !is_recorded => (Redundancy::Copies, PolicySource::Unrecorded),
             0 if policies.iter().all(|policy| policy.redundancy.is_none()) => {
                 (Redundancy::Copies, PolicySource::Default)
             }
@@ -138,10 +138,20 @@ impl State {
         Ok(EffectivePolicy { redundancy, redundancy_source })
     }
 
+    /// Returns the only inode that can have the contents `data_id`, or 0 if they have replaced others before version 4.
+    fn find_data_owner(&self, data_id: DataId) -> StateResult<InodeId> {
+        let owner = self.rows.get::<DataOwner>(get_replacement_data_key(data_id))?;
+        Ok(owner.map_or(InodeId(data_id.0), |owner| owner.inode_id))
+    }
+
     /// Returns the reply to a `GetPolicy`.
     pub fn get_policy(&self, inode_id: InodeId) -> StateResult<EffectivePolicy> {
         let (inode, cache) = (self.get_inode(inode_id)?, &mut PolicyCache::default());
-        if !inode.is_directory() {
+        if let Ok(data) = inode.get_data()
+            && self.find_data_owner(data.contents.layout.data_id)? != inode_id
+        {
+            return Ok(EffectivePolicy { redundancy: Redundancy::Copies, redundancy_source: PolicySource::Unrecorded });
+        } else if !inode.is_directory() {
             return self.resolve_file_policy(&inode.parents, inode.link_count, cache);
         }
         let redundancy = self.resolve_policy(inode_id, cache)?.redundancy;
@@ -158,8 +168,7 @@ impl State {
         let (policy_revision, cache) = (self.header.policy_revision, &mut PolicyCache::default());
         let mut coded_data_ids = Vec::new();
         for &data_id in data_ids.iter().filter(|_| policy_revision != 0) {
-            let owner = self.rows.get::<DataOwner>(get_replacement_data_key(data_id))?;
-            if let Some(inode) = self.find_inode(owner.map_or(InodeId(data_id.0), |owner| owner.inode_id))?
+            if let Some(inode) = self.find_inode(self.find_data_owner(data_id)?)?
                 && inode.get_data().is_ok_and(|data| data.contents.layout.data_id == data_id)
                 && self.resolve_file_policy(&inode.parents, inode.link_count, cache)?.redundancy == Redundancy::Coded
             {

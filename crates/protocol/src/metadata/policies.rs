@@ -58,8 +58,8 @@ pub enum PolicySource {
     Inherited,
     /// The names of the file are under different settings, so the safest applies.
     MixedNames,
-    /// The directory of a name of the file is not recorded, so the safest setting applies.
-    UnrecordedName,
+    /// The service cannot find all directories of the file from its contents, so the safest setting applies.
+    Unrecorded,
 }
 
 /// Returns which of some file contents stay coded. It needs feature version 4.

@@ -323,8 +323,21 @@ fn name_from_before_the_upgrade_keeps_three_copies() {
     namespace.fixture.apply(Change::RaiseFeatureVersion(FeatureVersion::V4)).unwrap();
     namespace.set_redundancy("/coded", Redundancy::Coded);
     namespace.link(file_id, "/coded/link");
-    assert_eq!(namespace.fixture.state.get_policy(file_id).unwrap().redundancy_source, PolicySource::UnrecordedName);
+    assert_eq!(namespace.fixture.state.get_policy(file_id).unwrap().redundancy_source, PolicySource::Unrecorded);
     assert!(!namespace.query_file(file_id).0);
     namespace.rename("/outside", "/coded/file");
     assert!(namespace.query_file(file_id).0);
+}
+
+#[test]
+fn contents_that_were_replaced_before_the_upgrade_keep_three_copies() {
+    let mut namespace = Namespace::new(FeatureVersion::V3);
+    let handle = namespace.fixture.open_file(namespace.session_id, "file", Access::Write);
+    let commit = namespace.fixture.build_commit(handle, 1);
+    namespace.fixture.close_file(handle, Some(commit));
+    namespace.fixture.open_file(namespace.session_id, "file", Access::Truncate);
+    namespace.fixture.apply(Change::RaiseFeatureVersion(FeatureVersion::V4)).unwrap();
+    namespace.set_redundancy("/", Redundancy::Coded);
+    namespace.rename("/file", "/renamed");
+    assert!(!namespace.query_file(handle.inode_id).0);
 }
