@@ -34,6 +34,9 @@ pub struct Entry {
     index: u8,
     pub name: Name,
     pub inode_id: InodeId,
+    /// Whether the inode is known not to be a directory. It is false in an entry from before feature version 4.
+    #[serde(with = "epochfs_types::since_v4")]
+    pub is_file: bool,
 }
 
 impl Entry {
@@ -111,14 +114,18 @@ impl State {
     }
 
     /// Makes the name of `bucket` refer to `target`, or removes it. A replaced entry keeps its cookie.
-    pub(super) fn put_entry(&mut self, mut bucket: Bucket, target: Option<InodeId>) {
+    pub(super) fn put_entry(&mut self, mut bucket: Bucket, target: Option<(InodeId, &Inode)>) {
         let position = bucket.entries.iter().position(|entry| entry.name == bucket.name);
-        match (position, target) {
-            (Some(position), Some(inode_id)) => bucket.entries[position].inode_id = inode_id,
+        match (position, target.map(|(inode_id, inode)| (inode_id, !inode.is_directory()))) {
+            (Some(position), Some(target)) => {
+                (bucket.entries[position].inode_id, bucket.entries[position].is_file) = target
+            }
             (Some(position), None) => drop(bucket.entries.remove(position)),
-            (None, Some(inode_id)) => {
+            (None, Some((inode_id, is_file))) => {
                 let index = bucket.find_free_index();
-                bucket.entries.insert(index, Entry { index: index as u8, name: bucket.name.to_vec(), inode_id });
+                bucket
+                    .entries
+                    .insert(index, Entry { index: index as u8, name: bucket.name.to_vec(), inode_id, is_file });
             }
             (None, None) => {}
         }

@@ -162,7 +162,7 @@ impl State {
         count_entry_change(&mut parent, old_target, new_target.map(|(_, inode)| inode));
         parent.mark_modified(self.now);
         self.put_inode(parent_id, &parent);
-        self.put_entry(bucket, new_target.map(|(inode_id, _)| inode_id));
+        self.put_entry(bucket, new_target);
     }
 
     /// Returns whether a client can have the file open, with or without a handle.

@@ -10,10 +10,10 @@ use super::{State, StateResult};
 
 const SEARCH_ACCESS: u16 = 0o1;
 const STICKY: u16 = 0o1000;
-/// Entries of one page of a check. The state is locked for about a millisecond per thousand.
-const CHECKED_ENTRY_COUNT: usize = 2048;
-/// A scan discards the rest of its batch at each subdirectory.
-const BATCH_COUNT_BESIDE_SUBDIRECTORIES: usize = 8;
+/// Entries of one page of a check. The state is locked for a few milliseconds.
+const CHECKED_ENTRY_COUNT: usize = 4096;
+/// A scan discards the rest of its batch at each subdirectory, so its batches start at this length, and then double.
+const FIRST_BATCH_ENTRY_COUNT: usize = 4;
 const MAX_REPORTED_NAME_COUNT: usize = 64;
 
 /// An entry of a tree. A directory follows its own entries.
@@ -31,7 +31,7 @@ pub struct TreeScan<'a> {
     pub root_id: InodeId,
     /// The scan enters only the directories that this user can list.
     pub user: Option<&'a User>,
-    /// Whether to omit the entries of a directory without subdirectories, if the user may remove all.
+    /// Whether to omit the files of a directory from which the user may remove any entry.
     pub skips_removable_files: bool,
 }
 
@@ -70,14 +70,15 @@ pub fn find_protection(user: Option<&User>, parent: &Inode, inode: &Inode) -> Op
 }
 
 impl TreeScan<'_> {
+    fn should_skip_files(self, directory: &Inode) -> bool {
+        let may_remove_any =
+            |user| may_access(user, directory, WRITE_ACCESS | SEARCH_ACCESS) && !is_sticky_for(user, directory);
+        self.skips_removable_files && self.user.is_none_or(may_remove_any)
+    }
+
     fn should_enter(self, directory: &Inode) -> bool {
-        let Some(user) = self.user else { return !self.skips_removable_files };
-        let is_removable = || {
-            directory.link_count == 2
-                && may_access(user, directory, WRITE_ACCESS | SEARCH_ACCESS)
-                && !is_sticky_for(user, directory)
-        };
-        may_list(user, directory) && !(self.skips_removable_files && is_removable())
+        let is_skipped = directory.size == 0 || (directory.link_count == 2 && self.should_skip_files(directory));
+        !is_skipped && self.user.map_or(!self.skips_removable_files, |user| may_list(user, directory))
     }
 
     fn build_entry(self, name: EntryName, parent: &Inode, inode: &Inode) -> TreeEntry {
@@ -105,14 +106,15 @@ impl State {
         max_step_count: usize,
     ) -> StateResult<(Vec<TreeEntry>, Option<FileCursor>)> {
         let (mut entries, mut remaining_count) = (Vec::new(), max_step_count);
-        let mut directory = self.read_inode(cursor.directory_id)?;
+        let (mut directory, mut batch_count) = (self.read_inode(cursor.directory_id)?, FIRST_BATCH_ENTRY_COUNT);
         while remaining_count > 0 {
-            let directory_id = cursor.directory_id;
-            let limit = if directory.link_count > 2 { BATCH_COUNT_BESIDE_SUBDIRECTORIES } else { remaining_count };
-            let batch = match directory.size > 0 && scan.should_enter(&directory) {
-                true => self.scan_entries(directory_id, cursor.cookie, directory_id, limit.min(remaining_count))?,
+            let (directory_id, skips_files) = (cursor.directory_id, scan.should_skip_files(&directory));
+            let limit = batch_count.min(remaining_count);
+            let batch = match scan.should_enter(&directory) {
+                true => self.scan_entries(directory_id, cursor.cookie, directory_id, limit)?,
                 false => Vec::new(),
             };
+            batch_count = if batch.len() < limit { FIRST_BATCH_ENTRY_COUNT } else { 2 * limit };
             if batch.is_empty() {
                 if directory_id == scan.root_id {
                     return Ok((entries, None));
@@ -126,13 +128,16 @@ impl State {
                 (directory, remaining_count) = (parent, remaining_count - 1);
             }
             for scanned in batch {
+                (cursor.cookie, remaining_count) = (scanned.cookie, remaining_count - 1);
+                if skips_files && scanned.entry.is_file {
+                    continue;
+                }
                 let inode = self.read_inode(scanned.entry.inode_id)?;
-                remaining_count -= 1;
                 if inode.is_directory() {
                     (cursor, directory) = (FileCursor { directory_id: scanned.entry.inode_id, cookie: 0 }, inode);
+                    batch_count = FIRST_BATCH_ENTRY_COUNT;
                     break;
                 }
-                cursor.cookie = scanned.cookie;
                 let name = EntryName { parent_id: directory_id, name: scanned.entry.name };
                 entries.push(scan.build_entry(name, &directory, &inode));
             }
