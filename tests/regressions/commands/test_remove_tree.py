@@ -6,7 +6,16 @@ import shutil
 
 import pytest
 from harness.access import use_identity
-from harness.cluster import get_json, get_mount_path, get_mount_point, get_status, start_cluster
+from harness.cluster import (
+    find_leader,
+    get_json,
+    get_mount_path,
+    get_mount_point,
+    get_status,
+    run_epochfs,
+    start_cluster,
+    stop_nodes,
+)
 from harness.environment import BINARY, CLUSTER_DIRECTORY, MIB, STATE_DIRECTORY
 from harness.processes import poll_until, run_program
 
@@ -108,3 +117,15 @@ def test_ordinary_user_locates_a_file():
         location, expected = json.loads(result.stdout), get_json("locate", "/file", *options)
         assert (location["path"], location["stripes"]) == ("/file", expected["stripes"])
     assert "not a regular file" in run_as_user("locate", get_mount_point(0)).stderr
+
+
+def test_removal_survives_a_kill_of_the_leader():
+    start_shared_cluster()
+    run_epochfs("bench", "metadata", "--files", 10000, "--size", 100, "--clients", 2, "--phase", "create")
+    (name,) = os.listdir(get_mount_point(0))
+    leader_name = find_leader("metadata")
+    run_epochfs("remove-tree", get_mount_path(0, name))
+    stop_nodes([leader_name])
+    assert os.listdir(get_mount_point(1)) == []
+    assert poll_until(lambda: get_stored_bytes() == 0, 100)
+    assert poll_until(lambda: (usage := os.statvfs(get_mount_point(1))).f_files - usage.f_ffree == 1, 60)

@@ -23,11 +23,35 @@ for step_index in range(100):
     fcntl.flock(descriptor, fcntl.LOCK_UN)
 """
 
+# The first page is mapped, and stays. The file's tail has no zeros, and one mount at a time changes its size.
+CHANGE_SIZE = """
+import fcntl, mmap, os, sys
+descriptor, own_offset = os.open(sys.argv[1], os.O_RDWR | os.O_APPEND), int(sys.argv[2])
+mapping, (reader, writer) = mmap.mmap(descriptor, 4096), os.pipe()
+for step_index in range(100):
+    mapping[own_offset] = step_index + 1
+    fcntl.flock(descriptor, fcntl.LOCK_EX)
+    if step_index % 10 == 0:
+        os.ftruncate(descriptor, 4100)
+    os.write(descriptor, b"x" * 100)
+    os.fsync(descriptor)
+    size = os.fstat(descriptor).st_size
+    assert os.sendfile(writer, descriptor, 4096, 65536) == size - 4096, size
+    assert os.read(reader, 65536) == b"x" * (size - 4096), size
+    fcntl.flock(descriptor, fcntl.LOCK_UN)
+"""
+
 
 def start_mixed_cluster(new_mount_names):
     start_cluster("--servers", 3, "--mounts", 1 + len(new_mount_names), "--groups", 16, binary=OLD_BINARY)
     stop_nodes(new_mount_names)
     start_nodes(new_mount_names)
+
+
+def run_on_three_mounts(source):
+    commands = [[sys.executable, "-c", source, get_mount_path(index, "file"), str(8 + index)] for index in range(3)]
+    processes = [subprocess.Popen(command) for command in commands]
+    assert [process.wait() for process in processes] == [0, 0, 0]
 
 
 def test_mapping_beside_an_older_writer():
@@ -46,8 +70,15 @@ def test_stores_of_old_and_new_mounts_to_one_page():
     start_mixed_cluster(["mount-1", "mount-2"])
     descriptor = os.open(get_mount_path(0, "file"), os.O_RDWR | os.O_CREAT)
     os.ftruncate(descriptor, 4096)
-    commands = [[sys.executable, "-c", INCREMENT, get_mount_path(index, "file"), str(8 + index)] for index in range(3)]
-    processes = [subprocess.Popen(command) for command in commands]
-    assert [process.wait() for process in processes] == [0, 0, 0]
+    run_on_three_mounts(INCREMENT)
     assert struct.unpack("Q3B", os.pread(descriptor, 11, 0)) == (300, 100, 100, 100)
+    os.close(descriptor)
+
+
+def test_size_changes_beside_mappings_of_old_and_new_mounts():
+    start_mixed_cluster(["mount-1", "mount-2"])
+    descriptor = os.open(get_mount_path(0, "file"), os.O_RDWR | os.O_CREAT)
+    os.write(descriptor, b"x" * 4100)
+    run_on_three_mounts(CHANGE_SIZE)
+    assert os.pread(descriptor, 5, 7) == b"x" + bytes([100] * 3) + b"x"
     os.close(descriptor)
