@@ -34,3 +34,11 @@ sweep's cursor is replicated, and is part of a backup.
 | The bytes that wait | Totals in each directory | Every commit of a size would change all ancestors. The leader counts instead, 64 times as fast as it sweeps |
 
 The check skips the files of a directory that has no subdirectory, if its mode settles all of them. A checkpoint in one directory thus needs one request.
+
+## Results
+
+My first check read each entry's inode to find the subdirectories. With one subdirectory beside 768,000 files it took 4.2 s, in a build with debug assertions.
+Entries now say whether they are files, and a release build takes 0.62 s. The two changes were not measured apart. An index of subdirectories would make the
+check independent of the files, but needs a row per directory and a scan at the upgrade.
+
+The sweep removes about 27,000 entries per second, with one commit in flight and a pause of 1 ms after each. Its effect on a concurrent checkpoint was not measured.
