@@ -19,10 +19,12 @@ use crate::write_budget::{Pressure, UnsentShare, WriteBudget};
 const CUT_ALIGNMENT_BYTES: u64 = 2 << 20;
 /// The alignment under high pressure. With it, 128 writers fit in the default buffer.
 const MIN_CUT_ALIGNMENT_BYTES: u64 = 1 << 20;
-/// No cut makes a shorter request, which would not be coded.
+/// No cut makes a shorter request, which would have a narrower code.
 const MIN_CUT_BYTES: u64 = 512 << 10;
 /// Upper limit of one window's share of the write buffer. Only tiny, scattered writes reach it.
 const MAX_WINDOW_SHARE_BYTES: u64 = 2 * MAX_EXTENT_BYTES;
+/// No window waits for a writer that has been silent while the others have written this much.
+const MAX_WRITER_LAG_BYTES: u64 = 64 << 20;
 
 /// Writes within one window.
 pub(crate) struct Batch {
@@ -37,8 +39,6 @@ struct Window {
     share: UnsentShare,
     /// Bytes that were written twice count twice.
     written_bytes: u64,
-    /// The end offsets of those writes that were the last of their open files.
-    writer_offsets: Vec<u64>,
 }
 
 impl Window {
@@ -51,8 +51,11 @@ impl Window {
 pub(crate) struct UnsentWrites {
     /// By start offset.
     windows: BTreeMap<u64, Window>,
-    /// Start offsets of the windows without `writer_offsets`, which are unlikely to grow.
+    /// Start offsets of the windows in which no writer has stopped.
     inactive_starts: BTreeSet<u64>,
+    /// By the end offset of each open file's last write: `written_bytes` at that write.
+    writers: BTreeMap<u64, u64>,
+    written_bytes: u64,
 }
 
 impl UnsentWrites {
@@ -71,13 +74,14 @@ impl UnsentWrites {
         budget: &WriteBudget,
     ) -> Vec<Batch> {
         self.remove_writer(previous_end_offset);
+        self.written_bytes += range.end - range.start;
+        self.writers.insert(range.end, self.written_bytes);
         let mut batches = Vec::new();
         for piece in split_into_requests(layout, range.clone()) {
             let (Range { start, end: end_offset }, length) =
                 (get_request_window(layout, piece.start), piece.end - piece.start);
             let window = self.windows.entry(start).or_insert_with(|| {
-                let (extents, written_bytes, writer_offsets) = Default::default();
-                Window { end_offset, extents, share: share.split_share(0), written_bytes, writer_offsets }
+                Window { end_offset, extents: ExtentMap::default(), share: share.split_share(0), written_bytes: 0 }
             });
             let is_merged = piece == range && window.extents.extend_small_extent(range.start, chunks);
             if !is_merged {
@@ -88,21 +92,23 @@ impl UnsentWrites {
             window.written_bytes += length;
             if window.written_bytes >= end_offset - start || window.share.get_byte_count() >= MAX_WINDOW_SHARE_BYTES {
                 batches.extend(self.take_window(start));
-            } else if piece.end < end_offset {
-                window.writer_offsets.push(piece.end);
-                self.inactive_starts.remove(&start);
-            } else if window.writer_offsets.is_empty() {
-                self.inactive_starts.insert(start);
+            } else {
+                self.update_activity(start..end_offset);
             }
         }
-        let mut take_before =
-            |offset: u64, alignment| self.take_finished_writes(offset - offset % alignment, &mut batches);
-        match budget.get_pressure() {
-            Pressure::None => {}
-            // The rest can still be coded if the file ends here.
-            Pressure::Low => take_before(range.end.saturating_sub(MIN_CUT_BYTES), CUT_ALIGNMENT_BYTES),
-            Pressure::Medium => take_before(range.end, CUT_ALIGNMENT_BYTES),
-            Pressure::High | Pressure::Critical => take_before(range.end, MIN_CUT_ALIGNMENT_BYTES),
+        let align_down = |offset: u64, alignment| offset - offset % alignment;
+        let limits = match budget.get_pressure() {
+            Pressure::None => None,
+            // The rest can still have a full width if the file ends here.
+            Pressure::Low => {
+                Some((align_down(range.end.saturating_sub(MIN_CUT_BYTES), CUT_ALIGNMENT_BYTES), self.find_slowest_writer()))
+            }
+            Pressure::Medium => Some((align_down(range.end, CUT_ALIGNMENT_BYTES), u64::MAX)),
+            Pressure::High | Pressure::Critical => Some((align_down(range.end, MIN_CUT_ALIGNMENT_BYTES), u64::MAX)),
+        };
+        if let Some((cut_offset, inactive_end_offset)) = limits {
+            batches.extend(self.take_prefix(cut_offset));
+            self.take_inactive_windows(inactive_end_offset, &mut batches);
         }
         if budget.get_pressure() == Pressure::Critical {
             batches.extend(self.take_all());
@@ -123,14 +129,29 @@ impl UnsentWrites {
     }
 
     fn remove_writer(&mut self, offset: u64) {
-        if let Some((start, window)) = self.windows.range_mut(..offset).next_back()
-            && let Some(index) = window.writer_offsets.iter().rposition(|writer_offset| *writer_offset == offset)
+        if self.writers.remove(&offset).is_some()
+            && let Some((start, window)) = self.windows.range(..offset).next_back()
         {
-            window.writer_offsets.swap_remove(index);
-            if window.writer_offsets.is_empty() {
-                self.inactive_starts.insert(*start);
-            }
+            self.update_activity(*start..window.end_offset);
         }
+    }
+
+    fn update_activity(&mut self, window: Range<u64>) {
+        match self.writers.range(window.start + 1..window.end).next() {
+            Some(_) => self.inactive_starts.remove(&window.start),
+            None => self.inactive_starts.insert(window.start),
+        };
+    }
+
+    /// Returns the offset of the writer that is furthest behind, and may still add to all later windows.
+    fn find_slowest_writer(&mut self) -> u64 {
+        while let Some((&offset, &written_bytes)) = self.writers.first_key_value() {
+            if self.written_bytes - written_bytes <= MAX_WRITER_LAG_BYTES {
+                return offset;
+            }
+            self.remove_writer(offset);
+        }
+        u64::MAX
     }
 
     fn take_window(&mut self, start: u64) -> Option<Batch> {
@@ -138,12 +159,12 @@ impl UnsentWrites {
         Some(self.windows.remove(&start)?.into_batch())
     }
 
-    /// Adds to `batches` what a sequential writer has completed before `offset`, and some inactive windows.
-    fn take_finished_writes(&mut self, offset: u64, batches: &mut Vec<Batch>) {
-        batches.extend(self.take_prefix(offset));
+    /// Adds to `batches` some of the inactive windows that start before `end_offset`, the lowest first.
+    fn take_inactive_windows(&mut self, end_offset: u64, batches: &mut Vec<Batch>) {
         let mut taken_bytes = 0;
         while taken_bytes < MAX_EXTENT_BYTES
-            && let Some(batch) = self.inactive_starts.pop_first().and_then(|start| self.take_window(start))
+            && let Some(start) = self.inactive_starts.first().copied().filter(|start| *start < end_offset)
+            && let Some(batch) = self.take_window(start)
         {
             taken_bytes += batch.permit.num_permits() as u64;
             batches.push(batch);
@@ -242,6 +263,35 @@ mod tests {
         // These 8 of 16 ranks own half of each window.
         let lengths = list_request_lengths((8, 64 * MIB, 65_536), |rank, index| (0, (index * 16 + rank * 2) * 65_536));
         assert_eq!(lengths, [2 * MIB; 256]);
+    }
+
+    /// Returns the lengths of the requests for `records` of 64 KiB, each a rank and an offset, on servers without delay.
+    fn list_lengths_without_backlog(records: impl Iterator<Item = (u64, u64)>) -> Vec<u64> {
+        let (budget, record) = (WriteBudget::new(256 * MIB), [Bytes::from(vec![1; 65_536])]);
+        let (mut file, mut end_offsets, mut lengths) = (UnsentWrites::default(), BTreeMap::new(), Vec::new());
+        for (rank, offset) in records {
+            let share = budget.mark_unsent(budget.reserve_share(65_536).now_or_never().unwrap());
+            let position = (LAYOUT, end_offsets.insert(rank, offset + 65_536).unwrap_or(0));
+            let batches = file.add_write(position, (offset..offset + 65_536, &record), share, &budget);
+            lengths.extend(batches.iter().map(|batch| batch.extents.get_byte_count()));
+        }
+        lengths
+    }
+
+    #[test]
+    fn window_waits_for_a_slower_rank() {
+        // These 2 of 8 ranks own a quarter of each window, and take turns of 16 MiB.
+        let list_turn = |rank: u64, turn: u64| (turn * 256..).take(256).map(move |index| (rank, (index * 8 + rank) << 16));
+        let turns = (0..8).flat_map(|turn| list_turn(0, turn).chain(list_turn(4, turn).skip(usize::from(turn == 0))));
+        let lengths = list_lengths_without_backlog(list_turn(4, 0).take(1).chain(turns));
+        assert!(lengths.len() > 200 && lengths.iter().all(|length| *length == MIB), "{lengths:?}");
+    }
+
+    #[test]
+    fn silent_writer_delays_other_windows_only_for_a_while() {
+        let records = [(0, 0)].into_iter().chain((1..1400).map(|index| (1, index << 18)));
+        let sent_bytes: u64 = list_lengths_without_backlog(records).iter().sum();
+        assert!((1400 << 16) - sent_bytes < 10 * MIB, "sent_bytes {sent_bytes}");
     }
 
     #[test]

@@ -10,6 +10,7 @@ mod encoding;
 mod kernels;
 #[cfg(test)]
 mod tests;
+mod width;
 
 use std::ops::Range;
 use std::sync::OnceLock;
@@ -20,6 +21,7 @@ use epochfs_runtime::Buffer;
 use epochfs_types::{Descriptor, MAX_WIDTH, MIN_WIDTH, PARITY_COUNT, PayloadRanges};
 pub use kernels::{KernelError, verify_processor_kernels};
 use rusty_erasure::Coder;
+pub use width::choose_width;
 
 /// The length of every fragment is a multiple of this.
 const FRAGMENT_ALIGNMENT_BYTES: usize = 4096;

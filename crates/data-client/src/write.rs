@@ -11,6 +11,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use epochfs_codec::choose_width;
 use epochfs_map::{Layout, Route};
 use epochfs_protocol::metadata::Timestamp;
 use epochfs_protocol::storage::{AppendToken, Refusal, Write, WriteContent, WriteStage};
@@ -30,6 +31,10 @@ use crate::error::Failure;
 use crate::load::LaneKind;
 use crate::routing::get_route;
 use crate::{DataError, StorageClient};
+
+/// A bulk write is coded from the usual length divided by this, but not below [`MIN_BULK_CODED_BYTES`].
+const BULK_LENGTH_DIVISOR: u64 = 16;
+const MIN_BULK_CODED_BYTES: u64 = 32 << 10;
 
 /// The file that a write changes, and the lease under which it does.
 #[derive(Clone, Copy, Debug)]
@@ -51,6 +56,9 @@ pub struct WriteTarget {
     pub ignores_range_locks: bool,
     /// See [`Write::append_token`].
     pub append_token: Option<AppendToken>,
+    /// Whether the write is one of many, so that its stored bytes matter more than its latency. It is then coded even
+    /// if it is short, with fewer fragments.
+    pub is_bulk: bool,
 }
 
 /// The progress of a write.
@@ -134,9 +142,9 @@ impl Writer {
         });
     }
 
-    /// Returns whether a write of `payload_bytes` that is not shared would be coded now.
-    pub fn is_coded_length(&self, payload_bytes: u64) -> bool {
-        self.shared.is_coded_length(payload_bytes)
+    /// Returns whether a write of `payload_bytes` would be coded now.
+    pub fn is_coded(&self, target: &WriteTarget, payload_bytes: u64) -> bool {
+        self.shared.choose_width(target, payload_bytes).is_some()
     }
 
     /// Returns the ranges of the [`WriteData::Zeros`] writes that clear `range`: at most one for each group.
@@ -177,8 +185,15 @@ impl Writer {
 }
 
 impl Shared {
-    fn is_coded_length(&self, payload_bytes: u64) -> bool {
-        payload_bytes >= self.min_coded_bytes && self.client.shared.routing.get_map().placement.get_width().is_some()
+    /// Returns the number of fragments of a write, or `None` if it is replicated.
+    fn choose_width(&self, target: &WriteTarget, payload_bytes: u64) -> Option<usize> {
+        let min_bulk_bytes = MIN_BULK_CODED_BYTES.max(self.min_coded_bytes / BULK_LENGTH_DIVISOR);
+        let is_long = payload_bytes >= self.min_coded_bytes;
+        if target.shared_write_time.is_some() || !(is_long || (target.is_bulk && payload_bytes >= min_bulk_bytes)) {
+            return None;
+        }
+        let max_width = self.client.shared.routing.get_map().placement.get_width()?;
+        if is_long { Some(max_width) } else { choose_width(payload_bytes as usize, max_width) }
     }
 }
 
@@ -284,9 +299,8 @@ impl<O: FnMut(WriteEvent)> WriteTask<'_, O> {
     fn start_coding(&mut self) {
         let (Shared { client, session_id, .. }, write) = (self.shared, &self.write);
         if let WriteContent::Data(ranges) = &write.content
-            && write.target.shared_write_time.is_none()
-            && self.shared.is_coded_length(write.get_payload_bytes())
-            && let Some(coded_write) = CodedWrite::encode((client, *session_id), write, ranges, &write.chunks)
+            && let Some(width) = self.shared.choose_width(&write.target, write.get_payload_bytes())
+            && let Some(coded_write) = CodedWrite::encode((client, *session_id), write, ranges, width)
         {
             self.coded_write = Some(Box::new(coded_write));
             // A commit has no payload.

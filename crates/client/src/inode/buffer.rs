@@ -7,8 +7,11 @@ use bytes::Bytes;
 use epochfs_data_client::WriteData;
 use epochfs_types::Epoch;
 
-use crate::extent_map::{ExtentMap, slice_chunks};
+use crate::extent_map::{ExtentMap, get_total_length, slice_chunks};
 use crate::unsent_writes::UnsentWrites;
+
+/// A file is written in *bulk* once it has taken this much without an empty buffer in between.
+const MIN_BULK_BYTES: u64 = 1 << 20;
 
 /// The writes that were buffered and not sent, and those that were sent and have not finished.
 #[derive(Default)]
@@ -17,17 +20,24 @@ pub(super) struct WriteBuffer {
     /// By write index: the client's epoch at the start, and the data unless reads can get it from the servers.
     in_flight: BTreeMap<u64, (Epoch, Option<WriteData>)>,
     next_write_index: u64,
+    /// The bytes that were buffered since the buffer was last empty.
+    burst_bytes: u64,
     /// By read index: the range of a running read, and the writes that the servers may not return to it.
     overlays: BTreeMap<u64, (Range<u64>, ExtentMap)>,
     next_read_index: u64,
 }
 
 impl WriteBuffer {
-    /// Adds a new buffered write to the overlays of the running reads.
-    pub fn update_overlays(&mut self, offset: u64, chunks: &[Bytes]) {
+    /// Adds a write to the overlays of the running reads. Call it before the write is added to `unsent`.
+    pub fn record_write(&mut self, offset: u64, chunks: &[Bytes]) {
+        self.burst_bytes = get_total_length(chunks) + if self.is_empty() { 0 } else { self.burst_bytes };
         for (read_range, overlay) in self.overlays.values_mut() {
             overlay.insert_chunks(offset, chunks, read_range);
         }
+    }
+
+    pub fn is_bulk(&self) -> bool {
+        self.burst_bytes >= MIN_BULK_BYTES
     }
 
     /// Records that a write was sent, and returns its index.
@@ -106,7 +116,7 @@ mod tests {
         let (budget, length, chunks) = (WriteBudget::new(1 << 20), text.len() as u64, [text.into()]);
         let share = budget.mark_unsent(budget.reserve_share(length).now_or_never().unwrap());
         let layout = Layout { data_id: DataId(1), stripe_size_bytes: 1 << 20 };
-        buffer.update_overlays(offset, &chunks);
+        buffer.record_write(offset, &chunks);
         assert!(buffer.unsent.add_write((layout, 0), (offset..offset + length, &chunks), share, &budget).is_empty());
     }
 

@@ -3,7 +3,6 @@
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use bytes::Bytes;
 use epochfs_codec::{EncodedFragment, encode_payload};
 use epochfs_map::{Layout, RoutingMap};
 use epochfs_protocol::storage::Refusal;
@@ -61,15 +60,16 @@ pub(super) struct CodedWrite {
 }
 
 impl CodedWrite {
-    /// Encodes `chunks`, which `ranges` describes. Returns `None` if the map has no holders.
+    /// Encodes the write's chunks, which `ranges` describes, in at most `max_width` fragments. Returns `None` if the map has no holders.
     pub fn encode(
         (client, session_id): (&StorageClient, SessionId),
-        &PendingWrite { request_id, target, group, offset, .. }: &PendingWrite,
+        &PendingWrite { request_id, target, group, offset, ref chunks, .. }: &PendingWrite,
         ranges: &PayloadRanges,
-        chunks: &[Bytes],
+        max_width: usize,
     ) -> Option<Self> {
         let (layout, data_id) = (target.layout, target.layout.data_id);
-        let holder_ids = client.shared.routing.get_map().placement.select_holders(&layout, offset)?;
+        let mut holder_ids = client.shared.routing.get_map().placement.select_holders(&layout, offset)?;
+        holder_ids.truncate(max_width);
         let fragments = encode_payload(ranges, chunks, holder_ids.len()).into();
         let (ranges, receipts, commit_time) = (ranges.clone(), Vec::new(), SystemTime::UNIX_EPOCH);
         Some(Self {

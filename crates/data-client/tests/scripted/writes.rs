@@ -21,6 +21,7 @@ pub fn create_target(is_shared: bool) -> WriteTarget {
         shared_write_time: is_shared.then(Default::default),
         preserved_size: None,
         ignores_range_locks: false,
+        is_bulk: false,
         append_token: None,
         confirmed_epoch: None,
     }

@@ -1,5 +1,6 @@
 //! Coded writes of the client library that are interrupted, abandoned or truncated.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -189,4 +190,39 @@ pub async fn coded_writes_after_truncations(injector: Arc<Injector>) {
     }
     assert!(world.get_coverage_count("conversion: migrated") > 0, "no extent was converted");
     check_range(cluster, PATH, 0, &expected_data).await;
+}
+
+/// A rank's records are short and far apart, so each stripe has a narrow code. They survive the loss of two servers.
+pub async fn scattered_records_with_narrow_codes(injector: Arc<Injector>) {
+    const RECORD_BYTES: usize = 47_008;
+    const STRIPE_COUNT: u64 = 16;
+    let (cluster, world, mut records) = (&injector.cluster, &injector.cluster.world, Vec::new());
+    for stripe_index in 0..STRIPE_COUNT {
+        let offsets = (0..1 + stripe_index % 4).map(|index| stripe_index * STRIPE_BYTES + index * 200_000 + 7);
+        records.extend(offsets.map(|offset| (offset, generate_data(cluster, RECORD_BYTES))));
+    }
+    let written_records = records.clone();
+    let write = |client: epochfs_client::Client| async move {
+        let file = client.open_path(PATH, OpenOptions::CREATE).await?;
+        for (offset, data) in written_records {
+            file.write(offset, data.into()).await?;
+        }
+        let data_id = file.get_layout().data_id;
+        file.close().await.map(|()| data_id)
+    };
+    let data_id = run_without_error(&cluster.draw_node(&[NodeKind::Client]), write).await;
+    let primary = get_primary(cluster).await;
+    let find_width = |offset| {
+        Some(primary.find_descriptor(ByteAddress { group: GroupIndex(0), data_id, offset })?.receipts.len())
+    };
+    let widths = BTreeSet::from_iter(records.iter().filter_map(|(offset, _)| find_width(*offset)));
+    assert!(widths.len() > 2 && widths.first() == Some(&5), "the records have the widths {widths:?}");
+
+    sleep(world.draw_duration(10_000)).await;
+    let nodes = cluster.draw_servers::<2>();
+    let _holds = nodes.each_ref().map(Node::hold_restart);
+    nodes.iter().for_each(|node| node.machine.lose_power());
+    for (offset, data) in &records {
+        check_range(cluster, PATH, *offset, data).await;
+    }
 }
