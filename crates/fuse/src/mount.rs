@@ -141,9 +141,7 @@ impl Mount {
         state.notifier.set_connection(session.notifier(), clone_device()?);
         (state.client.set_external_cache(Arc::new(KernelCache(Arc::downgrade(&state)))))
             .map_err(|error| MountError::Failed(mount_point.clone(), error.into()))?;
-        if options.busy_poll {
-            state.poller.enable_polling(clone_device()?);
-        }
+        state.poller.enable_polling(clone_device()?, options.busy_poll);
         let tasks = [spawn_owned(state.clone().publish_deadlines()), spawn_owned(state.clone().record_open_files())];
         let guard_descriptors = [session.as_fd(), state.guard_table.get_descriptor()];
         let start_watchdog = |id| {
