@@ -80,8 +80,11 @@ impl UnsentWrites {
         for piece in split_into_requests(layout, range.clone()) {
             let (Range { start, end: end_offset }, length) =
                 (get_request_window(layout, piece.start), piece.end - piece.start);
-            let window = self.windows.entry(start).or_insert_with(|| {
-                Window { end_offset, extents: ExtentMap::default(), share: share.split_share(0), written_bytes: 0 }
+            let window = self.windows.entry(start).or_insert_with(|| Window {
+                end_offset,
+                extents: ExtentMap::default(),
+                share: share.split_share(0),
+                written_bytes: 0,
             });
             let is_merged = piece == range && window.extents.extend_small_extent(range.start, chunks);
             if !is_merged {
@@ -100,9 +103,10 @@ impl UnsentWrites {
         let limits = match budget.get_pressure() {
             Pressure::None => None,
             // The rest can still have a full width if the file ends here.
-            Pressure::Low => {
-                Some((align_down(range.end.saturating_sub(MIN_CUT_BYTES), CUT_ALIGNMENT_BYTES), self.find_slowest_writer()))
-            }
+            Pressure::Low => Some((
+                align_down(range.end.saturating_sub(MIN_CUT_BYTES), CUT_ALIGNMENT_BYTES),
+                self.find_slowest_writer(),
+            )),
             Pressure::Medium => Some((align_down(range.end, CUT_ALIGNMENT_BYTES), u64::MAX)),
             Pressure::High | Pressure::Critical => Some((align_down(range.end, MIN_CUT_ALIGNMENT_BYTES), u64::MAX)),
         };
@@ -281,7 +285,8 @@ mod tests {
     #[test]
     fn window_waits_for_a_slower_rank() {
         // These 2 of 8 ranks own a quarter of each window, and take turns of 16 MiB.
-        let list_turn = |rank: u64, turn: u64| (turn * 256..).take(256).map(move |index| (rank, (index * 8 + rank) << 16));
+        let list_turn =
+            |rank: u64, turn: u64| (turn * 256..).take(256).map(move |index| (rank, (index * 8 + rank) << 16));
         let turns = (0..8).flat_map(|turn| list_turn(0, turn).chain(list_turn(4, turn).skip(usize::from(turn == 0))));
         let lengths = list_lengths_without_backlog(list_turn(4, 0).take(1).chain(turns));
         assert!(lengths.len() > 200 && lengths.iter().all(|length| *length == MIB), "{lengths:?}");

@@ -24,7 +24,7 @@ mod tests {
 
     #[test]
     fn width_grows_with_the_payload() {
-        let widths = [16_384, 32_768, 47_008, 3 * 47_008, 256 << 10].map(|bytes| choose_width(bytes, MAX_WIDTH));
+        let widths = [32_768, 40_960, 47_008, 3 * 47_008, 256 << 10].map(|bytes| choose_width(bytes, MAX_WIDTH));
         assert_eq!(widths, [None, Some(4), Some(5), Some(7), Some(10)]);
         assert_eq!([3, 4, 6].map(|max_width| choose_width(256 << 10, max_width)), [None, Some(4), Some(6)]);
     }

@@ -7,6 +7,7 @@ pub mod probe;
 mod repetitions;
 
 use std::collections::VecDeque;
+use std::pin::Pin;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Once, OnceLock};
 use std::time::Instant;
@@ -102,7 +103,7 @@ impl DirectRequest {
         self,
         state: &MountState,
         file: &OpenFile,
-        operation: impl Future<Output = Result<T, Errno>>,
+        operation: Pin<&mut impl Future<Output = Result<T, Errno>>>,
         count_bytes: impl FnOnce(&T) -> u64,
     ) -> Result<T, Errno> {
         let (inode_id, operations) = (file.get_file().get_inode(), &file.io_uring_operations);

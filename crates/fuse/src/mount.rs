@@ -39,7 +39,7 @@ pub struct MountOptions {
     pub security_context: Option<String>,
     /// Number of threads that read requests from the kernel.
     pub thread_count: usize,
-    /// Whether two of those threads poll while creates are less than 1 ms apart.
+    /// Whether two of those threads poll while creates are less than 1 ms apart, and one during a single thread's writes.
     ///
     /// It raises the create rate of an idle node by half (`journal/mount-round-trips.md`). It is off because it takes
     /// cores from the application. Turn it on for a node that has 8 idle cores and creates many small files.

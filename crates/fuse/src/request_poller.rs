@@ -153,7 +153,8 @@ impl RequestPoller {
             state.is_polling_for_writes = true;
         }
         let is_polling = state.polling.is_some();
-        let is_needed = state.polling.is_some_and(|polling| self.thread_count - state.absent_count < polling.thread_count);
+        let is_needed =
+            state.polling.is_some_and(|polling| self.thread_count - state.absent_count < polling.thread_count);
         if is_polling && !is_needed {
             self.polling_ended.wait_for(&mut state, STANDBY_TIME);
         }

@@ -212,9 +212,8 @@ pub async fn scattered_records_with_narrow_codes(injector: Arc<Injector>) {
     };
     let data_id = run_without_error(&cluster.draw_node(&[NodeKind::Client]), write).await;
     let primary = get_primary(cluster).await;
-    let find_width = |offset| {
-        Some(primary.find_descriptor(ByteAddress { group: GroupIndex(0), data_id, offset })?.receipts.len())
-    };
+    let find_width =
+        |offset| Some(primary.find_descriptor(ByteAddress { group: GroupIndex(0), data_id, offset })?.receipts.len());
     let widths = BTreeSet::from_iter(records.iter().filter_map(|(offset, _)| find_width(*offset)));
     assert!(widths.len() > 2 && widths.first() == Some(&5), "the records have the widths {widths:?}");
 
