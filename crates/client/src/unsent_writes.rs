@@ -56,11 +56,23 @@ pub(crate) struct UnsentWrites {
     /// By the end offset of each open file's last write: `written_bytes` at that write.
     writers: BTreeMap<u64, u64>,
     written_bytes: u64,
+    /// Whether the only writer has just completed a request sequentially. See [`WriteBudget::wait_for_turn`].
+    needs_turn: bool,
+    turn: Option<OwnedSemaphorePermit>,
 }
 
 impl UnsentWrites {
     pub fn is_empty(&self) -> bool {
         self.windows.is_empty()
+    }
+
+    pub fn needs_turn(&self) -> bool {
+        self.needs_turn
+    }
+
+    /// Keeps `turn` until the next request is taken.
+    pub fn start_turn(&mut self, turn: Option<OwnedSemaphorePermit>) {
+        (self.turn, self.needs_turn) = (turn, false);
     }
 
     /// Buffers `chunks` at `range`, and returns the writes to send now.
@@ -113,6 +125,9 @@ impl UnsentWrites {
         if let Some((cut_offset, inactive_end_offset)) = limits {
             batches.extend(self.take_prefix(cut_offset));
             self.take_inactive_windows(inactive_end_offset, &mut batches);
+        }
+        if !batches.is_empty() {
+            (self.turn, self.needs_turn) = (None, self.writers.len() == 1 && range.start == previous_end_offset);
         }
         if budget.get_pressure() == Pressure::Critical {
             batches.extend(self.take_all());

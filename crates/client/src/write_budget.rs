@@ -3,7 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use epochfs_types::MAX_EXTENT_BYTES;
+use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore};
 
 /// The share of the write buffer that each write takes besides its data, which limits the number of tiny writes.
 pub(crate) const WRITE_OVERHEAD_BYTES: u64 = 512;
@@ -17,6 +18,8 @@ const MIN_STREAMING_BYTES: u64 = 16 << 10;
 const MAX_PAUSED_CHECK_COUNT: u32 = 10;
 /// Number of checks after which a stream's writes are sent in any case.
 const MAX_CHECK_COUNT: u32 = 300;
+/// Time between the checks of a stream that waits for its turn.
+const BACKLOG_CHECK_INTERVAL: Duration = Duration::from_millis(4);
 
 /// How urgently buffered writes must be sent. Waiting yields larger requests.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -39,6 +42,10 @@ pub(crate) struct WriteBudget {
     unsaved_permits: Arc<Semaphore>,
     /// Unsent writes hold these too.
     unsent_permits: Arc<Semaphore>,
+    /// One for each sequential writer that can fill a whole request without causing [`Pressure::Medium`].
+    turns: Arc<Semaphore>,
+    /// Only its holder waits for a turn.
+    turn_queue: Mutex<()>,
 }
 
 /// A share of the write buffer that counts as unsent.
@@ -51,7 +58,8 @@ impl WriteBudget {
     pub fn new(capacity_bytes: u64) -> Self {
         let permit_count = (capacity_bytes as usize).min(Semaphore::MAX_PERMITS);
         let [unsaved_permits, unsent_permits] = [(); 2].map(|()| Arc::new(Semaphore::new(permit_count)));
-        Self { capacity_bytes: permit_count as u64, unsaved_permits, unsent_permits }
+        let turns = Arc::new(Semaphore::new((permit_count / 5 * 2 / MAX_EXTENT_BYTES as usize).max(1)));
+        Self { capacity_bytes: permit_count as u64, unsaved_permits, unsent_permits, turns, turn_queue: Mutex::new(()) }
     }
 
     pub fn get_unsaved_bytes(&self) -> u64 {
@@ -67,13 +75,31 @@ impl WriteBudget {
         self.unsaved_permits.clone().acquire_many_owned(byte_count).await.expect("the budget is never closed")
     }
 
+    fn get_unsent_bytes(&self) -> u64 {
+        self.capacity_bytes - self.unsent_permits.available_permits() as u64
+    }
+
+    /// Waits, in call order, until a sequential writer may start its next request, which ends the returned turn.
+    ///
+    /// With too many writers at once, the buffer has room only for short requests. The wait ends without a turn as soon
+    /// as the servers could lack work. See `journal/design/many-writers.md`.
+    pub async fn wait_for_turn(&self) -> Option<OwnedSemaphorePermit> {
+        let _queue_guard = self.turn_queue.lock().await;
+        while self.get_unsaved_bytes() >= self.get_unsent_bytes() + self.capacity_bytes / 8 {
+            if let Ok(turn) = tokio::time::timeout(BACKLOG_CHECK_INTERVAL, self.turns.clone().acquire_owned()).await {
+                return turn.ok();
+            }
+        }
+        self.turns.clone().try_acquire_owned().ok()
+    }
+
     pub fn mark_unsent(&self, permit: OwnedSemaphorePermit) -> UnsentShare {
         let unsent_permit = self.unsent_permits.clone().try_acquire_many_owned(permit.num_permits() as u32);
         UnsentShare { unsent_permit: unsent_permit.expect("every unsent byte is also unsaved"), permit }
     }
 
     pub fn get_pressure(&self) -> Pressure {
-        let unsent_bytes = self.capacity_bytes - self.unsent_permits.available_permits() as u64;
+        let unsent_bytes = self.get_unsent_bytes();
         if unsent_bytes > self.capacity_bytes / 3 * 2 {
             Pressure::Critical
         } else if unsent_bytes > self.capacity_bytes / 5 * 3 {
@@ -126,13 +152,13 @@ impl FlushTimer {
     }
 
     /// Returns whether to send the writes. It must be called every [`FLUSH_CHECK_INTERVAL`].
-    pub fn check_expiry(&mut self, budget: &WriteBudget) -> bool {
+    pub fn check_expiry(&mut self, budget: &WriteBudget, is_awaiting_turn: bool) -> bool {
         let unsaved_bytes = budget.get_unsaved_bytes();
         if std::mem::take(&mut self.recent_bytes) >= MIN_STREAMING_BYTES {
             self.remaining_pause_count = MAX_PAUSED_CHECK_COUNT;
         } else if unsaved_bytes < PIPELINE_BYTES {
             self.remaining_pause_count = 0;
-        } else if unsaved_bytes < budget.capacity_bytes {
+        } else if unsaved_bytes < budget.capacity_bytes && !is_awaiting_turn {
             // With a full buffer, the stream is waiting and has not paused.
             self.remaining_pause_count = self.remaining_pause_count.saturating_sub(1);
         }
@@ -155,9 +181,21 @@ mod tests {
             if *check_count <= write_count {
                 timer.record_write(length);
             }
-            timer.check_expiry(&budget)
+            timer.check_expiry(&budget, false)
         };
         (1..).find(has_expired).unwrap()
+    }
+
+    #[tokio::test]
+    async fn writer_waits_for_a_turn_only_while_the_servers_have_work() {
+        let budget = WriteBudget::new(20 << 20);
+        let sent_permit = budget.reserve_share(10 << 20).await;
+        let [first_turn, _second_turn] = [(); 2].map(|()| budget.wait_for_turn().now_or_never().unwrap().unwrap());
+        assert!(tokio::time::timeout(3 * BACKLOG_CHECK_INTERVAL, budget.wait_for_turn()).await.is_err());
+        drop(first_turn);
+        let _third_turn = budget.wait_for_turn().await.unwrap();
+        let (turn, ()) = tokio::join!(biased; budget.wait_for_turn(), async { drop(sent_permit) });
+        assert!(turn.is_none());
     }
 
     #[test]

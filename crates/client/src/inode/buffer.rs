@@ -17,6 +17,8 @@ const MIN_BULK_BYTES: u64 = 1 << 20;
 #[derive(Default)]
 pub(super) struct WriteBuffer {
     pub unsent: UnsentWrites,
+    /// Number of writes that wait for a turn.
+    pub waiter_count: usize,
     /// By write index: the client's epoch at the start, and the data unless reads can get it from the servers.
     in_flight: BTreeMap<u64, (Epoch, Option<WriteData>)>,
     next_write_index: u64,
@@ -38,6 +40,13 @@ impl WriteBuffer {
 
     pub fn is_bulk(&self) -> bool {
         self.burst_bytes >= MIN_BULK_BYTES
+    }
+
+    /// Returns whether the next write must wait for a turn, and then counts it in `waiter_count`.
+    pub fn begin_turn_wait(&mut self) -> bool {
+        let must_wait = self.is_bulk() && self.unsent.needs_turn();
+        self.waiter_count += usize::from(must_wait);
+        must_wait
     }
 
     /// Records that a write was sent, and returns its index.
