@@ -20,6 +20,7 @@ pub struct ClientOptions {
     /// Buffered writes of at least this length are coded, if the cluster allows that.
     ///
     /// A coded write needs a request and a sync on each holder, and pads each fragment to 4 KiB. Tests lower the value.
+    /// The writes of a file with a backlog are coded from a sixteenth of it, with fewer fragments.
     pub min_coded_write_bytes: u64,
     /// Upper limit of the cached and prefetched file data.
     pub read_cache_bytes: u64,

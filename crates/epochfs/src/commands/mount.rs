@@ -57,10 +57,10 @@ pub struct MountArguments {
     /// other clients see them later than MPI-IO and HDF5 expect
     #[arg(long)]
     buffer_shared_writes: bool,
-    /// Poll during consecutive creates. They get faster on an idle node, and occupy up to three cores
+    /// Poll during one thread's consecutive creates or writes. They get faster on an idle node, and occupy up to three cores
     #[arg(long, overrides_with = "no_busy_poll")]
     busy_poll: bool,
-    /// Never poll, which is the default
+    /// Poll only for a file with several writers, which is the default
     #[arg(long, hide = true)]
     no_busy_poll: bool,
     /// Limit on the pages of a caller's memory in one kernel request. Root raises fs.fuse.max_pages_limit to it

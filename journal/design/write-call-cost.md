@@ -1,0 +1,29 @@
+# The cost of one write call
+
+## Problem
+
+The kernel runs one write per file and mount at a time. With 16 ranks and 47,008-byte records, a mount wrote 483 MB/s, against
+1,755 MiB/s for a null file system.
+
+## Findings
+
+| Finding | Change |
+|---|---|
+| The future of a write request had 109,248 bytes, and was copied several times. `memmove` took twice the samples of the kernel's copy of the data. Each `async` layer that takes a future as an argument holds it twice | The layers take a pinned reference, or use a combinator. `cargo clippy -- -W clippy::large_futures` shows the sizes |
+| Each request woke another of the eight threads, with cold caches. Switching and waking took 22% of the samples | After 16 consecutive writes of several threads to one file, one thread polls, and the others stand by |
+
+[An earlier trial](../shared-writes.md) polled after every write, and slowed separate files down. Here any request for another file ends
+the polling. It is on by default, because the file's other writers sleep on its lock, and so leave their cores idle. A single writer
+needs `--busy-poll`.
+
+FUSE over io_uring was not tried, because it was disabled on the test machine.
+
+## Measurements
+
+`benchmarks/measure_shapes.py --mounts 1 --case '--pattern interleaved --size 24MiB'`, in MiB/s. **The machine had a load of 100 to 250**,
+so each woken rank waited for a core, and the polling often paused. The figures show a direction, not a rate.
+
+| Change | 16 ranks: without; with | 1 rank: without; with |
+|---|---|---|
+| Polling alone | 219 and 194; 249 and 224 | |
+| Polling and smaller futures | 186 and 161; 258 and 251 | 968 and 687; 996 and 1,102 (no polling) |
