@@ -187,7 +187,9 @@ impl Shared {
     fn choose_width(&self, target: &WriteTarget, payload_bytes: u64) -> Option<usize> {
         let min_bulk_bytes = MIN_BULK_CODED_BYTES.max(self.min_coded_bytes / BULK_LENGTH_DIVISOR);
         let is_long = payload_bytes >= self.min_coded_bytes;
-        if target.shared_write_time.is_some() || !(is_long || (target.is_bulk && payload_bytes >= min_bulk_bytes)) {
+        // A file whose stripes are too short for a coded write has three copies throughout.
+        let is_bulk = target.is_bulk && u64::from(target.layout.stripe_size_bytes) >= self.min_coded_bytes;
+        if target.shared_write_time.is_some() || !(is_long || (is_bulk && payload_bytes >= min_bulk_bytes)) {
             return None;
         }
         let max_width = self.client.shared.routing.get_map().placement.get_width()?;
