@@ -53,4 +53,7 @@ pub struct DeletedData {
     pub data_ids: Vec<DataId>,
     /// Epoch of the latest eviction. A server reaches it before it deletes, so an evicted client cannot read zeros.
     pub minimum_epoch: Epoch,
+    /// The other IDs of a [`FindDeletedData`] whose deletion would not enter the log. `None` stands for all of them.
+    #[serde(with = "epochfs_types::since_v4")]
+    pub unlogged_ids: Option<Vec<DataId>>,
 }

@@ -36,6 +36,7 @@ impl Leader {
         for candidates in request.data_ids.chunks(CHECKED_ID_COUNT) {
             let part = self.read_state(|state| state.find_deleted_data(candidates))?;
             deleted.data_ids.extend(part.data_ids);
+            deleted.unlogged_ids.get_or_insert_default().extend(part.unlogged_ids.into_iter().flatten());
             deleted.minimum_epoch = part.minimum_epoch;
             tokio::task::yield_now().await;
         }

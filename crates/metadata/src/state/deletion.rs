@@ -2,10 +2,12 @@
 //!
 //! A file's first contents have the ID of its inode, so most data IDs need no index of their own.
 
+use std::collections::VecDeque;
+
 use epochfs_map::Layout;
 use epochfs_protocol::metadata::{Contents, InodeId};
 use epochfs_protocol::reclamation::{DeletedData, Deletions};
-use epochfs_types::{DataId, Generation};
+use epochfs_types::{DataId, FeatureVersion, Generation};
 
 use super::inode::{Body, FileData, Inode};
 use super::keys::{RowKind, get_inode_key, get_replacement_data_key};
@@ -13,7 +15,40 @@ use super::policies::DataOwner;
 use super::{State, StateResult, Topic};
 
 /// Upper limit of the entries in one reply.
-const MAX_REPLY_DELETION_COUNT: usize = 16_384;
+const MAX_REPLY_DELETION_COUNT: usize = 65_536;
+const MAX_TAIL_ENTRY_COUNT: usize = 1 << 20;
+
+/// A copy of the last entries of the deletion log, which every server reads.
+#[derive(Default)]
+pub struct DeletionTail {
+    entries: VecDeque<Option<DataId>>,
+    end_position: u64,
+}
+
+impl DeletionTail {
+    fn append_entry(&mut self, position: u64, entry: Option<DataId>) {
+        if std::mem::replace(&mut self.end_position, position + 1) != position {
+            self.entries.clear();
+        } else if self.entries.len() == MAX_TAIL_ENTRY_COUNT {
+            self.entries.pop_front();
+        }
+        self.entries.push_back(entry);
+    }
+
+    /// Returns the first entries from `start` on, if it has all of a log that ends at `end`.
+    fn read_entries(&self, start: u64, end: u64) -> Option<Vec<Option<DataId>>> {
+        let index = self.entries.len().checked_sub((end - start) as usize).filter(|_| end == self.end_position)?;
+        Some(self.entries.range(index..).take(MAX_REPLY_DELETION_COUNT).copied().collect())
+    }
+}
+
+/// What the service knows about a data ID that a server stores.
+enum DataStatus {
+    Deleted,
+    /// The log will report its deletion, or tell the servers to check all of their data.
+    Logged,
+    Unlogged,
+}
 
 impl State {
     fn build_empty_data(&self, data_id: DataId) -> FileData {
@@ -56,10 +91,15 @@ impl State {
         if data_id.0 != inode_id.0 {
             self.rows.remove(get_replacement_data_key(data_id));
         }
-        if data.is_written {
+        // The row of a replacement does not show whether it is written, and a server relies on the log for such an ID.
+        if data.is_written || (data_id.0 != inode_id.0 && self.logs_all_replacements()) {
             self.append_deletion(Some(data_id));
         }
         Ok(())
+    }
+
+    fn logs_all_replacements(&self) -> bool {
+        self.header.feature_version >= FeatureVersion::V4
     }
 
     pub(super) fn release_unreferenced_data(&mut self) {
@@ -71,6 +111,7 @@ impl State {
     fn append_deletion(&mut self, data_id: Option<DataId>) {
         let positions = &mut self.header.deletion_positions;
         self.rows.put(RowKind::Deletion.get_key(positions.end, 0), &data_id);
+        self.deletion_tail.append_entry(positions.end, data_id);
         positions.end += 1;
         if positions.end - positions.start > self.header.settings.max_deletion_count {
             self.rows.remove(RowKind::Deletion.get_key(positions.start, 0));
@@ -90,32 +131,49 @@ impl State {
             false if self.header.restore.is_some() => positions.start,
             false => positions.end,
         };
-        let entries =
-            self.rows.scan::<Option<DataId>>(RowKind::Deletion.get_keys_from(start, 0), MAX_REPLY_DELETION_COUNT)?;
+        let entries = match self.deletion_tail.read_entries(start, positions.end) {
+            Some(entries) => entries,
+            None => {
+                let rows = self.rows.scan(RowKind::Deletion.get_keys_from(start, 0), MAX_REPLY_DELETION_COUNT)?;
+                rows.into_iter().map(|(_, entry)| entry).collect()
+            }
+        };
         let next_cursor = start + entries.len() as u64;
-        let data_ids: Vec<_> = entries.iter().filter_map(|(_, data_id)| *data_id).collect();
+        let data_ids: Vec<_> = entries.iter().flatten().copied().collect();
         let has_skipped_entries = !is_in_log || data_ids.len() < entries.len();
-        let deleted = DeletedData { data_ids, minimum_epoch: self.header.eviction_epoch };
+        let deleted = DeletedData { data_ids, minimum_epoch: self.header.eviction_epoch, unlogged_ids: None };
         Ok(Deletions { deleted, next_cursor, has_skipped_entries })
     }
 
     /// Returns those of `candidates` that this namespace has issued and that belong to no file.
     pub fn find_deleted_data(&self, candidates: &[DataId]) -> StateResult<DeletedData> {
-        let mut data_ids = Vec::new();
-        // During a restore, the inodes of live contents can still be missing.
-        for &data_id in candidates.iter().filter(|_| !self.is_restoring()) {
-            let is_known = (self.header.protected_id_end..=self.header.last_id).contains(&data_id.0);
-            if is_known && !self.is_data_live(data_id)? {
-                data_ids.push(data_id);
+        let (mut data_ids, mut unlogged_ids) = (Vec::new(), Vec::new());
+        for &data_id in candidates {
+            match self.get_data_status(data_id)? {
+                DataStatus::Deleted => data_ids.push(data_id),
+                DataStatus::Logged => {}
+                DataStatus::Unlogged => unlogged_ids.push(data_id),
             }
         }
-        Ok(DeletedData { data_ids, minimum_epoch: self.header.eviction_epoch })
+        Ok(DeletedData { data_ids, minimum_epoch: self.header.eviction_epoch, unlogged_ids: Some(unlogged_ids) })
     }
 
-    fn is_data_live(&self, data_id: DataId) -> StateResult<bool> {
-        Ok(match self.rows.get::<Inode>(get_inode_key(InodeId(data_id.0)))? {
-            Some(inode) => inode.get_data().is_ok_and(|data| data.contents.layout.data_id == data_id),
-            None => self.rows.get::<()>(get_replacement_data_key(data_id))?.is_some(),
+    fn get_data_status(&self, data_id: DataId) -> StateResult<DataStatus> {
+        // During a restore, the inodes of live contents can still be missing.
+        if self.is_restoring() || data_id.0 > self.header.last_id {
+            return Ok(DataStatus::Unlogged);
+        }
+        let is_logged = match self.rows.get::<Inode>(get_inode_key(InodeId(data_id.0)))? {
+            Some(inode) => {
+                inode.get_data().ok().filter(|data| data.contents.layout.data_id == data_id).map(|data| data.is_written)
+            }
+            None => self.rows.get::<()>(get_replacement_data_key(data_id))?.map(|()| self.logs_all_replacements()),
+        };
+        Ok(match is_logged {
+            Some(true) => DataStatus::Logged,
+            Some(false) => DataStatus::Unlogged,
+            None if data_id.0 < self.header.protected_id_end => DataStatus::Logged,
+            None => DataStatus::Deleted,
         })
     }
 }

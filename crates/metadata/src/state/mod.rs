@@ -151,6 +151,7 @@ pub struct State {
     removal_leases: BTreeMap<InodeId, SessionId>,
     retention: retention_leases::Retention,
     detached: detached_trees::DetachedTrees,
+    deletion_tail: deletion::DeletionTail,
     /// The reserved bytes of each group that are not written yet.
     unwritten_group_bytes: Vec<u64>,
     events: Vec<Event>,
