@@ -20,5 +20,9 @@ Primaries fetch their groups' fragments, eight extents at a time. Each fragment 
 only the complete set shows wrong parity. Servers of the previous release cannot, so the command does it until `upgrade finish`.
 
 A backup needs each file's groups, so it cannot use summaries. Its batches start with one group, and the length of each
-listing sizes the next batch. That needs no new message, because files are spread evenly over the groups. Its result
-still takes memory for each file.
+listing sizes the next batch. That needs no new message, because files are spread evenly over the groups.
+
+The result had one entry in memory for each file. Groups arrive in ascending order, so a file's run of groups is complete as soon
+as one group lacks it, and goes to a temporary file. The format stays the same, because its decoder accepts the runs in any order. A new
+format with a section for each group would also bound a restore, but older releases could not read it, and it would repeat each
+file in each of its groups.

@@ -11,15 +11,18 @@ use std::path::Path;
 use anyhow::{Context, Result, bail, ensure};
 use epochfs_protocol::admin::{ReadMapBackup, RestoreMap};
 use epochfs_protocol::metadata::{MAX_BACKUP_PART_BYTES, ReadBackup, RestoreBackup, RestoreEmptyNamespace};
-use epochfs_types::{ClusterId, Epoch, compute_checksum};
+use epochfs_types::{ClusterId, Epoch, Version, compute_checksum};
 
 use crate::survey::BackupSurvey;
+use crate::survey_writer::SurveyWriter;
 use crate::{AdminClient, MissingDataReport, Service};
 
 type Magic = [u8; 20];
 
 const NAMESPACE_MAGIC: Magic = *b"epochfs-namespace-1\n";
 const MAP_MAGIC: Magic = *b"epochfs-map-state-1\n";
+/// The open backup is renewed after each such number of parts of its survey.
+const PARTS_PER_RENEWAL: u64 = 32;
 
 fn write_part(writer: &mut impl Write, bytes: &[u8]) -> std::io::Result<()> {
     writer.write_all(&(bytes.len() as u32).to_le_bytes())?;
@@ -83,17 +86,31 @@ impl AdminClient {
         if let Some(refusal) = refusal.as_ref().filter(|_| path.exists()) {
             bail!("{refusal}");
         }
-        let log_ends = self.read_log_ends().await?;
-        let first_part = read_part(0, true).await?;
-        // A request for part 1 keeps the backup open, and fails if it has ended.
-        let file_groups = self.read_file_groups(|| async move { read_part(1, true).await.map(drop) }).await;
-        read_part(1, false).await?;
-        let mut survey = BackupSurvey { log_ends, file_groups: file_groups? };
-        if refusal.is_some() {
-            self.distrust_holes(&mut survey, || async move { read_part(1, false).await.map(drop) }).await?;
-        }
-        self.write_backup(path, NAMESPACE_MAGIC, async |writer| {
-            write_section(writer, &postcard::to_vec(&survey)?)?;
+        self.write_backup(path, NAMESPACE_MAGIC, async |writer, directory| {
+            let (mut log_ends, mut survey) = (self.read_log_ends().await?, SurveyWriter::create(directory)?);
+            let first_part = read_part(0, true).await?;
+            // A request for part 1 keeps the backup open, and fails if it has ended.
+            let renew_backup = |suspends_deletions| async move { read_part(1, suspends_deletions).await.map(drop) };
+            let result = if refusal.is_some() {
+                // The servers have followed a later history than an outdated namespace, so their holes need not be its
+                // holes. A restore then counts each tombstone and each group without data of a file as a loss.
+                log_ends.values_mut().for_each(|log_end| *log_end = Version::ZERO);
+                self.write_possible_groups(&mut survey, || renew_backup(false)).await
+            } else {
+                self.write_file_groups(&mut survey, || renew_backup(true)).await
+            };
+            renew_backup(false).await.and(result)?;
+            let (mut survey, mut bytes) = (survey.finish(&log_ends)?, Vec::new());
+            for part_index in 1_u64.. {
+                bytes.clear();
+                survey.by_ref().take(MAX_BACKUP_PART_BYTES as u64).read_to_end(&mut bytes)?;
+                write_part(writer, &bytes)?;
+                if bytes.is_empty() {
+                    break;
+                } else if part_index.is_multiple_of(PARTS_PER_RENEWAL) {
+                    renew_backup(false).await?;
+                }
+            }
             write_part(writer, &first_part.bytes)?;
             for part_index in 1.. {
                 let part = read_part(part_index, false).await?;
@@ -114,7 +131,7 @@ impl AdminClient {
             "the map service has no group table: it is new, or waits for `epochfs restore map FILE`"
         );
         let backup = self.call_service(Service::Map, &ReadMapBackup).await?;
-        self.write_backup(path, MAP_MAGIC, async |writer| Ok(write_section(writer, &backup)?)).await
+        self.write_backup(path, MAP_MAGIC, async |writer, _| Ok(write_section(writer, &backup)?)).await
     }
 
     /// Rebuilds an empty map service, and returns its epoch.
@@ -136,7 +153,7 @@ impl AdminClient {
         &self,
         path: &Path,
         magic: Magic,
-        write_parts: impl AsyncFnOnce(&mut BufWriter<&File>) -> Result<()>,
+        write_parts: impl AsyncFnOnce(&mut BufWriter<&File>, &Path) -> Result<()>,
     ) -> Result<u64> {
         // The rename would replace a symbolic link or a special file, and leave the old backup where it is expected.
         let path = &if path.symlink_metadata().is_ok() { path.canonicalize()? } else { path.to_owned() };
@@ -146,7 +163,7 @@ impl AdminClient {
         let mut writer = BufWriter::new(temporary_file.as_file());
         writer.write_all(&magic)?;
         writer.write_all(&self.endpoint.get_credentials().get_cluster_id().0.to_le_bytes())?;
-        write_parts(&mut writer).await?;
+        write_parts(&mut writer, &directory).await?;
         writer.into_inner().map_err(|error| error.into_error())?.sync_all()?;
         let file = temporary_file.persist(path)?;
         File::open(directory)?.sync_all()?;

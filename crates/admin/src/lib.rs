@@ -24,6 +24,7 @@ mod schema_tests;
 mod status;
 mod suggestions;
 mod survey;
+mod survey_writer;
 mod upgrade;
 mod verify;
 mod verify_fragments;

@@ -63,7 +63,10 @@ impl AdminClient {
             ..StoredData::default()
         };
         let get_version = |group| Some(backup.log_ends.get(&group).copied().unwrap_or_default());
-        let add_group = |group, copies: &[GroupSurvey]| data.add_group(group, copies);
+        let add_group = |group, copies: &[GroupSurvey]| {
+            data.add_group(group, copies);
+            Ok(())
+        };
         data.lost_groups = self.survey_groups(get_version, || async { Ok(()) }, add_group).await?;
         let mut locations = self.find_partial_deletions(&data.lost_groups).await?;
         data.partly_deleted_ids = locations.iter().map(|(data_id, _)| *data_id).collect();

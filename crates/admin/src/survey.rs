@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::copies::{ListingBatches, RETRY_DELAYS, get_batch_size};
 use crate::files::count_stripes_by_group;
+use crate::survey_writer::SurveyWriter;
 use crate::{AdminClient, Service};
 
 /// The groups in which each file has an extent. Consecutive stripes use consecutive groups, so most files need one run.
@@ -72,7 +73,7 @@ impl AdminClient {
         &self,
         get_version: impl Fn(GroupIndex) -> Option<Version>,
         on_batch: impl Fn() -> F,
-        mut add_group: impl FnMut(GroupIndex, &[GroupSurvey]),
+        mut add_group: impl FnMut(GroupIndex, &[GroupSurvey]) -> Result<()>,
     ) -> Result<BTreeSet<GroupIndex>> {
         let damaged_groups = self.call_service(Service::Map, &ListDamagedGroups).await?.into_iter();
         let lost_groups: BTreeSet<_> =
@@ -98,13 +99,13 @@ impl AdminClient {
                     if lost_groups.contains(&group) {
                         match Vec::from_iter(copies) {
                             copies if copies.len() < count_up_members(&map, group) => pending_groups.push(group),
-                            copies => copies.chunks(1).for_each(|copy| add_group(group, copy)),
+                            copies => copies.chunks(1).try_for_each(|copy| add_group(group, copy))?,
                         }
                         continue;
                     }
                     match Vec::from_iter(copies.filter(|survey| survey.is_complete)).as_slice() {
                         [] => pending_groups.push(group),
-                        complete_copies => add_group(group, complete_copies),
+                        complete_copies => add_group(group, complete_copies)?,
                     }
                 }
                 let Some(group) = pending_groups.first() else { break };
@@ -122,24 +123,23 @@ impl AdminClient {
         Ok(lost_groups)
     }
 
-    /// Makes a restore count each tombstone and each group without data of a file as a loss. `on_page` runs before each page of files.
-    ///
-    /// The servers have followed a later history than an outdated namespace, so their holes need not be its holes.
-    pub(crate) async fn distrust_holes<F: Future<Output = Result<()>>>(
+    /// Adds every group that the size of each file covers. `on_page` runs before each page of files.
+    pub(crate) async fn write_possible_groups<F: Future<Output = Result<()>>>(
         &self,
-        survey: &mut BackupSurvey,
+        writer: &mut SurveyWriter,
         on_page: impl Fn() -> F,
     ) -> Result<()> {
-        survey.log_ends.values_mut().for_each(|log_end| *log_end = Version::ZERO);
         let (group_count, mut next_cursor) = (self.get_map().await?.groups.len() as u32, Some(FileCursor::default()));
         while let Some(cursor) = next_cursor {
             on_page().await?;
             let page = self.call_metadata(&ListFiles { cursor }).await?;
             next_cursor = page.next_cursor;
             for file in page.files {
+                let mut file_groups = FileGroups::default();
                 for (group, _) in count_stripes_by_group(file.layout, file.size, group_count) {
-                    survey.file_groups.insert(file.layout.data_id, group);
+                    file_groups.insert(file.layout.data_id, group);
                 }
+                file_groups.runs.into_iter().try_for_each(|((id, first), last)| writer.write_run(id, first, last))?;
             }
         }
         Ok(())
@@ -150,26 +150,23 @@ impl AdminClient {
         let mut log_ends = BTreeMap::new();
         let add_group = |group, copies: &[GroupSurvey]| {
             log_ends.extend(copies.iter().map(|copy| copy.log_end).max().map(|log_end| (group, log_end)));
+            Ok(())
         };
         self.survey_groups(|_| None, || async { Ok(()) }, add_group).await?;
         Ok(log_ends)
     }
 
-    /// Returns the groups in which any copy has an extent of each file. `on_batch` runs before each batch of groups.
-    pub(crate) async fn read_file_groups<F: Future<Output = Result<()>>>(
+    /// Adds the groups in which any copy has an extent of each file. `on_batch` runs before each batch of groups.
+    pub(crate) async fn write_file_groups<F: Future<Output = Result<()>>>(
         &self,
+        writer: &mut SurveyWriter,
         on_batch: impl Fn() -> F,
-    ) -> Result<FileGroups> {
-        let mut file_groups = FileGroups::default();
+    ) -> Result<()> {
         let add_group = |group, copies: &[GroupSurvey]| {
-            copies
-                .iter()
-                .filter(|copy| copy.is_complete)
-                .flat_map(|copy| &copy.files)
-                .for_each(|file| file_groups.insert(file.data_id, group));
+            let mut files = copies.iter().filter(|copy| copy.is_complete).flat_map(|copy| &copy.files);
+            files.try_for_each(|file| writer.add_file(file.data_id, group))
         };
-        self.survey_groups(|_| Some(Version::MAX), on_batch, add_group).await?;
-        Ok(file_groups)
+        self.survey_groups(|_| Some(Version::MAX), on_batch, add_group).await.map(drop)
     }
 }
 
