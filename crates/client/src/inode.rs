@@ -19,6 +19,7 @@ mod ranges;
 mod read;
 mod resize;
 mod seek;
+mod shared_handles;
 mod size;
 mod size_bounds;
 mod size_watch;
@@ -74,6 +75,9 @@ pub(crate) struct Inode {
     unfinished_write_index: watch::Sender<u64>,
     /// Signals the answer to a recall of claims.
     recall_answered: Notify,
+    /// Makes concurrent syncs share one announcement.
+    announcement_mutex: tokio::sync::Mutex<()>,
+    shared_handles: shared_handles::SharedHandles,
     locks: LockState,
     /// Whether the last cached read found a coded extent, so that descriptors are worth caching.
     was_last_read_coded: Arc<AtomicBool>,
@@ -144,6 +148,8 @@ impl Inode {
             buffering_lock: RwLock::default(),
             unfinished_write_index: watch::Sender::default(),
             recall_answered: Notify::new(),
+            announcement_mutex: Default::default(),
+            shared_handles: Default::default(),
             locks: LockState::default(),
             was_last_read_coded: Arc::default(),
             state: Mutex::new(state),

@@ -1,5 +1,7 @@
 //! Announces this client's saves, and applies those of other clients to its [`crate::ExternalCache`].
 
+use std::sync::Arc;
+
 use epochfs_protocol::metadata::{AnnounceChanges, Growth, Lease, StableSize, WatchFile};
 use epochfs_runtime::{Safeguard, get_random_u64, is_safeguard_enabled};
 
@@ -7,6 +9,7 @@ use super::Inode;
 use super::size::ChangeCursor;
 use super::size_watch::SizeWatch;
 use crate::Error;
+use crate::session::run_to_completion;
 
 #[derive(Default)]
 pub(super) struct InvalidationState {
@@ -22,12 +25,23 @@ pub(super) struct InvalidationState {
 
 impl Inode {
     /// Like [`Self::announce_save`], unless all committed changes are announced.
-    pub(super) async fn announce_commits(&self) -> Result<(), Error> {
-        let is_announced = {
+    pub(super) async fn announce_commits(self: &Arc<Self>) -> Result<(), Error> {
+        let (cursor, is_unshared) = {
             let state = self.state.lock();
-            state.invalidation.announced >= state.size.get_committed_cursor()
+            (state.size.get_committed_cursor(), state.is_unshared)
         };
-        if is_announced { Ok(()) } else { self.announce_save().await }
+        let is_announced = move |inode: &Self| inode.state.lock().invalidation.announced >= cursor;
+        if is_announced(self) {
+            return Ok(());
+        } else if is_unshared {
+            return self.announce_save().await;
+        }
+        let inode = self.clone();
+        run_to_completion(async move {
+            let _announcement_guard = inode.announcement_mutex.lock().await;
+            if is_announced(&inode) { Ok(()) } else { inode.announce_save().await }
+        })
+        .await
     }
 
     /// Waits until the other clients' external caches include the committed changes.

@@ -255,7 +255,7 @@ async fn release_dropped_handles(mut dropped_handles: mpsc::UnboundedReceiver<(A
 }
 
 async fn release_handle(inode: Arc<Inode>, handle_id: RequestId) {
-    let result = inode.release_handle(handle_id, inode.get_error_count()).await;
+    let result = inode.release_file(handle_id, inode.get_error_count()).await;
     // Closing the client saves the file and ends the session, possibly before the handle is closed.
     if let Err(error) = result
         && (error != Error::SessionEnded || !inode.is_clean())

@@ -22,7 +22,7 @@ const PERMIT_EXCHANGE_DELAY: Duration = Duration::from_millis(500);
 /// An inode, or a name in a directory.
 type FileKey = (InodeId, Option<Name>);
 
-pub(super) struct SlotPermits {
+pub(crate) struct SlotPermits {
     opens: Semaphore,
     /// An upgrade or demand precedes all later changes of its lease.
     upgrades: Semaphore,
@@ -46,7 +46,7 @@ impl Default for SlotPermits {
 }
 
 /// A request's position in the queue of its file. The last one removes the queue.
-pub(super) struct FilePermit<'a> {
+pub(crate) struct FilePermit<'a> {
     permits: &'a SlotPermits,
     key: FileKey,
     semaphore: Option<Arc<Semaphore>>,
@@ -84,7 +84,7 @@ impl SlotPermits {
             _ => (&self.changes, None),
         };
         let file_permit = match key {
-            Some(key) => Some(self.acquire_file_permit(key).await),
+            Some(key) => Some(self.acquire_file_permit(key, MAX_FILE_REQUEST_COUNT).await),
             None => None,
         };
         (semaphore.acquire().await.expect("the semaphore is never closed"), file_permit)
@@ -97,8 +97,14 @@ impl SlotPermits {
         std::future::pending().await
     }
 
-    async fn acquire_file_permit(&self, key: FileKey) -> FilePermit<'_> {
-        let create_semaphore = || Arc::new(Semaphore::new(MAX_FILE_REQUEST_COUNT));
+    /// Waits for the earlier opens of `inode_id` in one access mode, so that they can share the handle of the first.
+    pub async fn acquire_open_turn(&self, inode_id: InodeId, is_writable: bool) -> FilePermit<'_> {
+        // No entry has a slash in its name.
+        self.acquire_file_permit((inode_id, Some(vec![b'/', is_writable.into()])), 1).await
+    }
+
+    async fn acquire_file_permit(&self, key: FileKey, permit_count: usize) -> FilePermit<'_> {
+        let create_semaphore = || Arc::new(Semaphore::new(permit_count));
         let semaphore = self.files.lock().entry(key.clone()).or_insert_with(create_semaphore).clone();
         let mut file_permit = FilePermit { permits: self, key, semaphore: Some(semaphore.clone()), permit: None };
         file_permit.permit = Some(semaphore.acquire_owned().await.expect("the semaphore is never closed"));

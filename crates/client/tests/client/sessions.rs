@@ -2,7 +2,7 @@
 
 use epochfs_client::{Error, OpenOptions};
 
-use crate::cluster::{read_all, run_with_cluster, wait_until};
+use crate::cluster::{generate_data, read_all, run_with_cluster, wait_until};
 
 #[test]
 fn evicted_client_fails_its_open_files_and_continues_in_a_new_session() {
@@ -64,5 +64,28 @@ fn close_reports_the_lost_writes_of_a_replaced_session() {
         cluster.evict_all_clients().await;
         client.resolve_path("evicted").await.unwrap();
         assert_eq!(client.close().await.unwrap_err().get_errno(), libc::EIO);
+    });
+}
+
+/// The service refuses more than 16,384 handles of one file in a session.
+#[test]
+fn files_of_one_inode_share_a_handle_until_the_last_is_closed() {
+    run_with_cluster(async |cluster| {
+        let (client, other_client) = (cluster.connect_client().await, cluster.connect_client().await);
+        let first_file = client.open_path("/shared", OpenOptions::CREATE).await.unwrap();
+        let inode_id = first_file.get_inode();
+        first_file.close().await.unwrap();
+        let opens = (0..17_000).map(|_| client.open_inode(inode_id, OpenOptions::WRITE));
+        let mut files = futures::future::try_join_all(opens).await.unwrap();
+        let (last_file, data) = (files.pop().unwrap(), generate_data(1, 100));
+        files[0].write(0, data.clone()).await.unwrap();
+        for file in files {
+            file.close().await.unwrap();
+        }
+        assert_eq!(other_client.get_attributes(inode_id).await.unwrap().committed_size, 100);
+        other_client.remove_path("/shared").await.unwrap();
+        assert_eq!(last_file.read(0, 100).await.unwrap().concat(), data);
+        last_file.close().await.unwrap();
+        assert_eq!(cluster.list_open_file_counts().await, [0, 0]);
     });
 }

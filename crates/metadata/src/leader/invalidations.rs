@@ -1,6 +1,7 @@
 //! Tells the sessions that have a file open of another session's save. See `journal/save-invalidation.md`.
 //!
-//! A session has at most one unconfirmed notification for each file. The saves during it share the next one.
+//! A session has at most one unconfirmed notification for each file. The saves during it share the next one. A save
+//! examines only the sessions that it can concern.
 
 use std::collections::BTreeSet;
 
@@ -9,7 +10,7 @@ use epochfs_protocol::metadata::{
     Notification, StableSize, WatchFile,
 };
 use epochfs_runtime::{get_random_u64, record_coverage};
-use epochfs_types::{RequestId, SessionId};
+use epochfs_types::{DataId, Generation, RequestId, SessionId};
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -17,15 +18,25 @@ use tokio::sync::watch;
 use tokio::time::{Instant, timeout_at};
 
 use super::{Leader, RequestResult};
-use crate::state::{Event, SavedSize};
+use crate::state::{Event, SavedSize, State};
 
 /// Has an entry for each open file whose save has concerned another session. Its lock follows that of the state.
 #[derive(Default)]
 pub struct Invalidations(Mutex<FxHashMap<InodeId, FileCaches>>);
 
+/// The [`StableSize::get_order_key`] that a save must exceed to concern a session. Every save exceeds `None`.
+type Threshold = Option<((DataId, Generation), u64)>;
+
+/// The save index of an unfinished notification and its session, or `None` if several sessions have that index.
+type AwaitedNotification = (u64, Option<SessionId>);
+
 #[derive(Default)]
 struct FileCaches {
     sessions: FxHashMap<SessionId, SessionCache>,
+    /// Those of `sessions` that a save can concern.
+    thresholds: BTreeSet<(Threshold, SessionId)>,
+    /// The other sessions that have the file open.
+    new_session_ids: BTreeSet<SessionId>,
     /// The highest `written_size` of any confirmation.
     written_size: Option<StableSize>,
     growth: Option<Growth>,
@@ -37,7 +48,7 @@ struct FileCaches {
     /// The notifications that are due or unconfirmed, each with the index of the first save that needs it.
     unfinished: BTreeSet<(u64, SessionId)>,
     /// The first entry of `unfinished`, and the first one of another session.
-    oldest_notifications: watch::Sender<[Option<(u64, SessionId)>; 2]>,
+    oldest_notifications: watch::Sender<[Option<AwaitedNotification>; 2]>,
 }
 
 struct SessionCache {
@@ -56,6 +67,8 @@ struct SessionCache {
     unconfirmed: Option<(u64, u64)>,
     /// The save index of the notification that follows it.
     due_save_index: Option<u64>,
+    /// Its key in [`FileCaches::thresholds`].
+    threshold: Option<Threshold>,
 }
 
 impl SessionCache {
@@ -71,16 +84,25 @@ impl SessionCache {
             is_size_watched: false,
             unconfirmed,
             due_save_index,
+            threshold: None,
         }
     }
 
-    /// Returns whether the cache can be outdated even after the notifications that were sent.
-    fn needs_notification(&self, saved: SavedSize, is_size_watched: bool) -> bool {
-        let has_size = self.notified_size == Some(saved.committed.merge(self.notified_size)) && !saved.may_shrink;
-        self.is_size_watched != is_size_watched
-            || (self.has_external_cache
-                && (self.is_watching || self.lacks_growth || self.needs_size_query || !has_size))
+    /// Returns `None` if no save needs a further notification.
+    fn compute_threshold(&self, is_size_watched: bool) -> Option<Threshold> {
+        match self.notified_size {
+            _ if self.due_save_index.is_some() => None,
+            _ if self.is_size_watched != is_size_watched => Some(None),
+            _ if !self.has_external_cache => None,
+            _ if self.is_watching || self.lacks_growth || self.needs_size_query => Some(None),
+            size => Some(size.as_ref().map(StableSize::get_order_key)),
+        }
     }
+}
+
+/// Returns whether a cache with `threshold` can be outdated even after the notifications that were sent.
+fn is_exceeded(threshold: Threshold, saved: SavedSize) -> bool {
+    saved.may_shrink || threshold < Some(saved.committed.get_order_key())
 }
 
 impl FileCaches {
@@ -89,13 +111,60 @@ impl FileCaches {
         self.size_watchers.iter().any(|watcher_id| *watcher_id != session_id)
     }
 
+    /// Call it after each change of the cache of `session_id`.
+    fn update_threshold(&mut self, session_id: SessionId) {
+        let is_size_watched = self.is_size_watched(session_id);
+        let Some(cache) = self.sessions.get_mut(&session_id) else { return };
+        cache.threshold.inspect(|threshold| _ = self.thresholds.remove(&(*threshold, session_id)));
+        cache.threshold = cache.compute_threshold(is_size_watched);
+        self.thresholds.extend(cache.threshold.map(|threshold| (threshold, session_id)));
+    }
+
+    fn change_size_watchers(&mut self, change: impl FnOnce(&mut BTreeSet<SessionId>)) {
+        let classify = |ids: &BTreeSet<SessionId>| if ids.len() > 1 { None } else { Some(ids.first().copied()) };
+        let old_class = classify(&self.size_watchers);
+        change(&mut self.size_watchers);
+        if classify(&self.size_watchers) != old_class {
+            Vec::from_iter(self.sessions.keys().copied()).into_iter().for_each(|id| self.update_threshold(id));
+        }
+    }
+
+    /// Returns the notifications of a save that `request` announces.
+    fn notify_sessions(&mut self, state: &State, request: &AnnounceChanges, saved: SavedSize) -> Vec<Event> {
+        let AnnounceChanges { session_id, inode_id, growth, .. } = *request;
+        let save_index = self.save_count;
+        self.save_count += 1;
+        if !self.size_watchers.iter().copied().eq(state.iter_size_watchers(inode_id)) {
+            self.change_size_watchers(|watcher_ids| *watcher_ids = state.iter_size_watchers(inode_id).collect());
+        }
+        let has_conflict = growth.zip(self.growth).is_some_and(|(new, old)| new.conflicts_with(old));
+        let has_grown = growth.is_some_and(|growth| self.record_growth(growth));
+        let holder_ids = if has_grown || has_conflict {
+            Vec::from_iter(state.iter_holder_ids(inode_id))
+        } else {
+            let concerned = self.thresholds.iter().take_while(|(threshold, _)| is_exceeded(*threshold, saved));
+            concerned.map(|(_, holder_id)| *holder_id).chain(self.new_session_ids.iter().copied()).collect()
+        };
+        let notify_holder = |holder_id| {
+            // The reply to a waiting open will have later attributes.
+            let (handle_id, is_reader) = state.find_returned_handle(inode_id, holder_id)?;
+            self.new_session_ids.remove(&holder_id);
+            let cache = self.sessions.entry(holder_id).or_insert_with(|| SessionCache::new(handle_id));
+            let is_watcher = self.size_watchers.contains(&holder_id);
+            cache.lacks_growth |= has_grown && (is_reader || is_watcher);
+            cache.needs_size_query |= has_conflict && is_watcher;
+            let event = self.notify_session(holder_id, save_index, saved);
+            self.update_threshold(holder_id);
+            event
+        };
+        holder_ids.into_iter().filter(|holder_id| *holder_id != session_id).filter_map(notify_holder).collect()
+    }
+
     /// Returns the notification that the save `save_index` needs, if `session_id` can get it now.
     fn notify_session(&mut self, session_id: SessionId, save_index: u64, saved: SavedSize) -> Option<Event> {
         let is_size_watched = self.is_size_watched(session_id);
         let cache = self.sessions.get_mut(&session_id)?;
-        if cache.due_save_index.is_some() || !cache.needs_notification(saved, is_size_watched) {
-            return None;
-        }
+        cache.compute_threshold(is_size_watched).filter(|threshold| is_exceeded(*threshold, saved))?;
         self.unfinished.insert((save_index, session_id));
         if cache.unconfirmed.is_some() {
             cache.due_save_index = Some(save_index);
@@ -135,17 +204,31 @@ impl FileCaches {
     fn publish_progress(&self) {
         let first = self.unfinished.first().copied();
         let other = first.and_then(|(_, first_id)| self.unfinished.iter().find(|(_, id)| *id != first_id).copied());
-        self.oldest_notifications.send_if_modified(|old| std::mem::replace(old, [first, other]) != [first, other]);
+        let oldest = match first.zip(other) {
+            // Otherwise each confirmation of one save would wake all waiting saves.
+            Some(((index, _), (other_index, _))) if index == other_index => [Some((index, None)), None],
+            _ => [first, other].map(|entry| entry.map(|(index, session_id)| (index, Some(session_id)))),
+        };
+        self.oldest_notifications.send_if_modified(|old| std::mem::replace(old, oldest) != oldest);
     }
 }
 
 impl Invalidations {
+    /// Records a session's first handle of the file.
+    pub fn add_session(&self, inode_id: InodeId, session_id: SessionId) {
+        if let Some(file) = self.0.lock().get_mut(&inode_id) {
+            file.new_session_ids.insert(session_id);
+        }
+    }
+
     /// Forgets a session that has closed its last handle of the file.
     pub fn remove_session(&self, inode_id: InodeId, session_id: SessionId) {
         let mut files = self.0.lock();
         let Some(file) = files.get_mut(&inode_id) else { return };
+        file.new_session_ids.remove(&session_id);
         let Some(cache) = file.sessions.remove(&session_id) else { return };
-        file.size_watchers.remove(&session_id);
+        cache.threshold.inspect(|threshold| _ = file.thresholds.remove(&(*threshold, session_id)));
+        file.change_size_watchers(|watcher_ids| _ = watcher_ids.remove(&session_id));
         for save_index in cache.unconfirmed.map(|(_, index)| index).into_iter().chain(cache.due_save_index) {
             file.unfinished.remove(&(save_index, session_id));
         }
@@ -158,38 +241,31 @@ impl Invalidations {
 
 impl Leader {
     pub async fn announce_changes(&self, request: AnnounceChanges) -> RequestResult<()> {
-        let AnnounceChanges { session_id, inode_id, growth, save_id } = request;
+        let AnnounceChanges { session_id, inode_id, save_id, .. } = request;
         let deadline = Instant::now() + INVALIDATION_TIMEOUT;
         let announcement = self.query_state(|state| {
-            let mut holders = state.iter_holders(inode_id).filter(|(id, ..)| *id != session_id).peekable();
-            if holders.peek().is_none() {
+            let is_other_holder = |id| id != session_id && state.find_returned_handle(inode_id, id).is_some();
+            if !state.iter_holder_ids(inode_id).any(is_other_holder) {
                 return Ok(None);
             }
             let (saved, mut files) = (state.get_saved_size(inode_id)?, self.notifier.invalidations.0.lock());
-            let file = files.entry(inode_id).or_default();
+            let create_file =
+                || FileCaches { new_session_ids: state.iter_holder_ids(inode_id).collect(), ..FileCaches::default() };
+            let file = files.entry(inode_id).or_insert_with(create_file);
             if let Some(save_index) = save_id.and_then(|save_id| file.save_indexes.get(&save_id)) {
                 return Ok(Some((Vec::new(), *save_index, file.oldest_notifications.subscribe())));
             }
             let save_index = file.save_count;
             file.save_indexes.extend(save_id.map(|save_id| (save_id, save_index)));
-            file.save_count += 1;
-            file.size_watchers = state.iter_size_watchers(inode_id).collect();
-            let has_conflict = growth.zip(file.growth).is_some_and(|(new, old)| new.conflicts_with(old));
-            let has_grown = growth.is_some_and(|growth| file.record_growth(growth));
-            let events = Vec::from_iter(holders.filter_map(|(holder_id, handle_id, is_reader)| {
-                let cache = file.sessions.entry(holder_id).or_insert_with(|| SessionCache::new(handle_id));
-                let is_watcher = file.size_watchers.contains(&holder_id);
-                cache.lacks_growth |= has_grown && (is_reader || is_watcher);
-                cache.needs_size_query |= has_conflict && is_watcher;
-                file.notify_session(holder_id, save_index, saved)
-            }));
+            let events = file.notify_sessions(state, &request, saved);
             file.publish_progress();
             Ok(Some((events, save_index, file.oldest_notifications.subscribe())))
         });
         let Some((events, save_index, mut oldest_notifications)) = announcement.await? else { return Ok(()) };
         self.send_invalidations(events);
         // The session's own notification can wait for the call that this announcement belongs to.
-        let is_awaited = |(index, holder_id): &(u64, SessionId)| *index <= save_index && *holder_id != session_id;
+        let is_awaited =
+            |(index, holder_id): &AwaitedNotification| *index <= save_index && *holder_id != Some(session_id);
         let completion = oldest_notifications.wait_for(|oldest| !oldest.iter().flatten().any(is_awaited));
         if timeout_at(deadline, completion).await.is_err() {
             record_coverage("metadata_invalidation_timed_out");
@@ -215,6 +291,7 @@ impl Leader {
             let mut files = self.notifier.invalidations.0.lock();
             let Some(file) = files.get_mut(&request.inode_id) else { return Ok(None) };
             let event = file.record_confirmation(&request, state.get_saved_size(request.inode_id)?);
+            file.update_threshold(request.session_id);
             file.publish_progress();
             Ok(event)
         })?;
@@ -226,8 +303,9 @@ impl Leader {
         let WatchFile { session_id, inode_id } = request;
         self.query_state(|state| {
             let mut files = self.notifier.invalidations.0.lock();
-            if let Some(cache) = files.get_mut(&inode_id).and_then(|file| file.sessions.get_mut(&session_id)) {
-                cache.is_watching = true;
+            if let Some(file) = files.get_mut(&inode_id) {
+                file.sessions.entry(session_id).and_modify(|cache| cache.is_watching = true);
+                file.update_threshold(session_id);
             }
             Ok(state.get_saved_size(inode_id)?.committed)
         })

@@ -90,6 +90,10 @@ impl Notifier {
         let mut links = self.links.lock();
         self.topics.publish(events.into_iter().filter_map(|event| match event {
             Event::Changed(topic) => Some(topic),
+            Event::SharedFileOpened(inode_id, session_id) => {
+                self.invalidations.add_session(inode_id, session_id);
+                None
+            }
             Event::FileClosed(inode_id, session_id) => {
                 self.invalidations.remove_session(inode_id, session_id);
                 None

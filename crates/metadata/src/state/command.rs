@@ -161,6 +161,8 @@ pub enum Event {
     SessionEnded(SessionId),
     /// The inode has a new access time, which the leases that cover it do not show.
     Accessed(InodeId),
+    /// The session has its first handle of a file that another one has open.
+    SharedFileOpened(InodeId, SessionId),
     /// The session has no handle of the file any more.
     FileClosed(InodeId, SessionId),
 }

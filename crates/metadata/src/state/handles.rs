@@ -80,11 +80,17 @@ impl State {
         holders.filter_map(|(id, mut handles)| Some((id, handles.find(|handle| handle.is_writer)?.id))).collect()
     }
 
-    /// Returns each session that has the file open, with its oldest handle, and whether it has a read-only one.
-    pub fn iter_holders(&self, inode_id: InodeId) -> impl Iterator<Item = (SessionId, RequestId, bool)> {
-        self.iter_returned_handles(inode_id).filter_map(|(session_id, mut handles)| {
-            Some((session_id, handles.clone().next()?.id, handles.any(|handle| !handle.is_writer)))
-        })
+    /// Returns each session that has the file open, also if its open waits.
+    pub fn iter_holder_ids(&self, inode_id: InodeId) -> impl Iterator<Item = SessionId> {
+        self.open_files.get(&inode_id).into_iter().flat_map(|file| file.holders.keys().copied())
+    }
+
+    /// Returns the oldest handle of `session_id` whose open does not wait, and whether any such handle is read-only.
+    pub fn find_returned_handle(&self, inode_id: InodeId, session_id: SessionId) -> Option<(RequestId, bool)> {
+        let file = self.open_files.get(&inode_id)?;
+        let handles = file.find_holder(session_id)?.handles.iter();
+        let mut handles = handles.filter(|handle| !file.is_open_excluded(session_id, handle.is_writer));
+        Some((handles.clone().next()?.id, handles.any(|handle| !handle.is_writer)))
     }
 
     /// Returns whether any session has a `Range` handle of the file.
@@ -369,6 +375,7 @@ impl State {
         } else if is_new {
             session_files.insert(inode_id);
             self.rows.put_new(key, holder);
+            self.events.extend((file.holders.len() > 1).then_some(Event::SharedFileOpened(inode_id, session_id)));
         } else {
             self.rows.put(key, holder);
         }

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use epochfs_protocol::metadata::{Lease, LockKind, Sharing};
+use epochfs_protocol::metadata::{Lease, LockKind, LockMode, Sharing};
 use epochfs_types::SessionId;
 
 use super::open_file::{Handle, Holder, SessionLease};
@@ -64,6 +64,8 @@ pub struct HolderIndex {
     /// The waiting demands, by their leases and tickets.
     demands: BTreeMap<(Lease, u64), SessionId>,
     pub size_watcher_ids: BTreeSet<SessionId>,
+    pub lock_holder_ids: BTreeSet<SessionId>,
+    pub exclusive_lock_holder_ids: BTreeSet<SessionId>,
 }
 
 impl HolderIndex {
@@ -81,6 +83,12 @@ impl HolderIndex {
         if holder.locks.iter().any(|lock| lock.kind == LockKind::SizeWatch) {
             self.size_watcher_ids.insert(session_id);
         }
+        if !holder.locks.is_empty() {
+            self.lock_holder_ids.insert(session_id);
+        }
+        if holder.locks.iter().any(|lock| lock.mode == LockMode::Exclusive) {
+            self.exclusive_lock_holder_ids.insert(session_id);
+        }
     }
 
     /// `holder` has not changed since [`Self::insert_holder`].
@@ -88,7 +96,13 @@ impl HolderIndex {
         self.counts.iter_mut().zip(list_properties(holder)).for_each(|(count, is_set)| *count -= u32::from(is_set));
         self.exclusive_holder.take_if(|(session_id, _)| *session_id == holder.session_id);
         self.granted_ids.remove(&holder.session_id);
-        self.size_watcher_ids.remove(&holder.session_id);
+        if !holder.locks.is_empty() {
+            for session_ids in
+                [&mut self.size_watcher_ids, &mut self.lock_holder_ids, &mut self.exclusive_lock_holder_ids]
+            {
+                session_ids.remove(&holder.session_id);
+            }
+        }
         if let Some(SessionLease::Demanded { lease, ticket, .. }) = holder.session_lease {
             self.demands.remove(&(lease, ticket));
         }

@@ -43,6 +43,19 @@ fn iter_locks(file: &OpenFile) -> impl Iterator<Item = HeldLock> {
         .flat_map(|holder| holder.locks.iter().map(|lock| HeldLock { session_id: holder.session_id, lock: *lock }))
 }
 
+/// Examines only the holders that can conflict, so that shared locks and unlocks do not depend on the number of ranks.
+fn iter_conflicts(file: &OpenFile, request: HeldLock) -> impl Iterator<Item = HeldLock> {
+    let session_ids = match request.lock.mode {
+        LockMode::Unlocked => None,
+        LockMode::Shared => Some(&file.index.exclusive_lock_holder_ids),
+        LockMode::Exclusive => Some(&file.index.lock_holder_ids),
+    };
+    let locks = session_ids.into_iter().flatten().flat_map(|&session_id| {
+        file.holders[&session_id].locks.iter().map(move |lock| HeldLock { session_id, lock: *lock })
+    });
+    locks.filter(move |held| conflicts(held, &request))
+}
+
 fn iter_queued_locks(file: &OpenFile) -> impl Iterator<Item = (SessionId, QueuedLock)> {
     file.holders.values().flat_map(|holder| holder.queued_locks.iter().map(|queued| (holder.session_id, *queued)))
 }
@@ -86,7 +99,7 @@ fn check_range(lock: &Lock) -> StateResult<()> {
 impl State {
     /// Returns a lock that conflicts with `request`.
     pub fn find_conflicting_lock(&self, inode_id: InodeId, request: &HeldLock) -> Option<HeldLock> {
-        iter_locks(self.open_files.get(&inode_id)?).find(|held| conflicts(held, request))
+        iter_conflicts(self.open_files.get(&inode_id)?, *request).next()
     }
 
     pub fn get_append_status(&self, inode_id: InodeId, session_id: SessionId) -> StateResult<AppendStatus> {
@@ -116,12 +129,7 @@ impl State {
 
     /// Returns all locks that conflict with `request`.
     pub fn list_conflicts(&self, inode_id: InodeId, request: &HeldLock) -> Vec<HeldLock> {
-        self.open_files
-            .get(&inode_id)
-            .into_iter()
-            .flat_map(iter_locks)
-            .filter(|held| conflicts(held, request))
-            .collect()
+        self.open_files.get(&inode_id).into_iter().flat_map(|file| iter_conflicts(file, *request)).collect()
     }
 
     /// Fails with `Deadlock` if a queued request is the newest one of a cycle, which a later grant has closed.
@@ -215,9 +223,8 @@ impl State {
         let get_owner = |held: &HeldLock| (held.session_id, held.lock.owner);
         let (mut requests, mut visited_owners) = (vec![(inode_id, *request)], BTreeSet::new());
         for _ in 0..MAX_DEADLOCK_CHAIN_LENGTH {
-            let blockers = requests.iter().flat_map(|(inode_id, request)| {
-                iter_locks(&self.open_files[inode_id]).filter(|held| conflicts(held, request))
-            });
+            let blockers =
+                requests.iter().flat_map(|(inode_id, request)| iter_conflicts(&self.open_files[inode_id], *request));
             let owners = BTreeSet::from_iter(
                 blockers.map(|held| get_owner(&held)).filter(|owner| visited_owners.insert(*owner)),
             );

@@ -9,7 +9,7 @@
 
 use std::time::Duration;
 
-use epochfs_types::{Epoch, SessionId};
+use epochfs_types::{DataId, Epoch, Generation, SessionId};
 use serde::{Deserialize, Serialize};
 
 use super::{Contents, InodeId};
@@ -29,7 +29,12 @@ pub struct StableSize {
 impl StableSize {
     /// Returns the bound of the newer contents, or the higher bound of the same contents.
     pub fn merge(self, other: Option<Self>) -> Self {
-        std::cmp::max_by_key(other.unwrap_or(self), self, |bound| (bound.contents.get_order_key(), bound.size))
+        std::cmp::max_by_key(other.unwrap_or(self), self, Self::get_order_key)
+    }
+
+    /// Returns the key by which [`Self::merge`] compares bounds.
+    pub fn get_order_key(&self) -> ((DataId, Generation), u64) {
+        (self.contents.get_order_key(), self.size)
     }
 }
 

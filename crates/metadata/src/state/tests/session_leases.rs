@@ -128,7 +128,8 @@ fn open_recalls_only_a_lease_whose_sharing_it_exceeds() {
         let other_handle = fixture.open_in_new_session("file", access);
         assert_eq!(list_recalled_sessions(fixture.list_notifications()), [writer.session_id]);
         assert_eq!(fixture.complete_open(other_handle), None);
-        let mut notified_ids = fixture.state.iter_holders(writer.inode_id).map(|(session_id, ..)| session_id);
+        let is_returned = |id: &SessionId| fixture.state.find_returned_handle(writer.inode_id, *id).is_some();
+        let mut notified_ids = fixture.state.iter_holder_ids(writer.inode_id).filter(is_returned);
         assert!(notified_ids.all(|id| id != other_handle.session_id), "an announcement would wait for the open");
         drop(notified_ids);
         release_lease(&mut fixture, writer);
