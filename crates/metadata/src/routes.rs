@@ -34,6 +34,7 @@ pub fn add_routes(service: &Arc<Service>, router: &mut Router) {
     routes.add_tree_methods();
     routes.add_mutate_method(|request: Mutate| (request, None));
     routes.add_mutate_method(|MutateBefore { request, deadline }| (request, Some(deadline)));
+    routes.add_batch_method();
     routes
         .add_method("wait_for_lock", |leader, request: WaitForLock| async move { leader.wait_for_lock(request).await });
     routes.add_method("wait_for_unlocks", |leader, request: WaitForUnlocks| async move {
@@ -278,6 +279,22 @@ impl Routes<'_> {
             if let Some((request, reply)) = leader.try_start_mutation(request, deadline, reply, on_result) {
                 reply.spawn(|leader| limit_wait(async move { leader.mutate(request, deadline).await }));
             }
+        });
+    }
+
+    fn add_batch_method(&mut self) {
+        let mutation_durations = self.service.metrics.get_request_durations("mutate");
+        self.add_handler("mutate_batch", move |MutateBatch(requests), reply| {
+            let (leader, mutation_durations) = (reply.leader.clone(), mutation_durations.clone());
+            if let Err(error) = leader.check_not_suspended() {
+                return reply.send(Ok(Err(error)));
+            }
+            leader.start_mutation_batch(requests, move |results| {
+                let seconds = reply.start_time.elapsed().as_secs_f64();
+                let answered_results = results.iter().filter(|result| !matches!(result, Err(MetadataError::Pending)));
+                answered_results.for_each(|_| mutation_durations.observe(seconds));
+                reply.send(Ok(Ok(results)));
+            });
         });
     }
 

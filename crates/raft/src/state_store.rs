@@ -28,8 +28,8 @@ const MEMBERSHIP_RECORD: &str = "membership";
 const BATCH_BYTES: usize = 4 << 20;
 /// Applying waits for the database while the entries that no transaction has taken exceed this size.
 const MAX_UNSTORED_BYTES: usize = 16 << 20;
-/// The leader applies a smaller batch on the thread that waits for its responses.
-const MAX_SMALL_BATCH_BYTES: usize = 8 << 10;
+/// The leader applies a smaller batch on the thread that waits for its responses. That takes as long as waking another.
+const MAX_SMALL_BATCH_BYTES: usize = 2 << 10;
 /// Time for which changes accumulate before a transaction stores them.
 const STORE_DELAY: Duration = Duration::from_millis(20);
 

@@ -6,8 +6,9 @@ use epochfs_protocol::metadata::{
     Access, InodeId, LeaderTime, LockStatus, MetadataError, Mutate, MutateBefore, Operation, Outcome,
 };
 use epochfs_runtime::{expect_more_events, get_boot_time, record_coverage};
-use epochfs_types::RequestId;
+use epochfs_types::{FeatureVersion, RequestId};
 
+use super::mutation_batches::is_batchable;
 use super::{RequestGuard, Session};
 use crate::Error;
 use crate::call_token::{begin_request, end_request, run_until_withdrawn};
@@ -80,7 +81,10 @@ impl Session {
         let call = async {
             match is_withdrawable {
                 true => self.send_change(&mut message).await,
-                false => self.call_metadata(&message.request).await,
+                false => match self.attempt_in_batch(&message.request, None).await {
+                    Err(Error::Metadata(MetadataError::Pending)) => self.call_metadata(&message.request).await,
+                    result => result,
+                },
             }
         };
         let result = tokio::select! {
@@ -96,15 +100,29 @@ impl Session {
         Ok((result?, guard))
     }
 
+    /// Returns `Pending` if `request` must be sent by itself.
+    async fn attempt_in_batch(&self, request: &Mutate, deadline: Option<LeaderTime>) -> Result<Outcome, Error> {
+        if !is_batchable(&request.operation) || *self.feature_version.lock() < FeatureVersion::V4 {
+            return Err(MetadataError::Pending.into());
+        }
+        let send_batch = async |batch| self.resources.attempt_metadata_call(&batch).await;
+        let attempt = self.mutation_batches.attempt_mutation(request.clone(), deadline, send_batch);
+        self.observe_result(self.run_until_ended(attempt).await?)
+    }
+
     /// Sends `message` with a new deadline each time, until it has a result or the current call is withdrawn.
     async fn send_change(&self, message: &mut MutateBefore) -> Result<Outcome, Error> {
-        let mut timeout = INITIAL_PROPOSAL_TIMEOUT;
+        let (mut timeout, mut has_waited) = (INITIAL_PROPOSAL_TIMEOUT, false);
         while let deadline = get_boot_time() + timeout
             && begin_request(deadline).is_ok()
         {
             message.deadline = self.leader_clock.lock().convert_time(deadline);
-            match self.observe_result(self.run_until_ended(self.resources.attempt_metadata_call(message)).await?) {
-                Err(Error::Metadata(MetadataError::Pending)) => {}
+            let result = match has_waited {
+                true => self.observe_result(self.run_until_ended(self.resources.attempt_metadata_call(message)).await?),
+                false => self.attempt_in_batch(&message.request, Some(message.deadline)).await,
+            };
+            match result {
+                Err(Error::Metadata(MetadataError::Pending)) => has_waited = true,
                 Err(Error::Metadata(MetadataError::Expired(leader_time))) => {
                     if leader_time.term == message.deadline.term {
                         timeout = timeout.saturating_mul(2);

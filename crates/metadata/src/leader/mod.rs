@@ -17,6 +17,7 @@ mod invalidations;
 mod lease_table;
 mod links;
 mod locks;
+mod mutation_batches;
 mod notifier;
 mod policies;
 mod proposer;

@@ -10,9 +10,10 @@ use tokio::sync::{mpsc, oneshot};
 use super::allocations::Grant;
 use super::directory_leases::TicketGuard;
 use super::{Leader, RequestError, RequestResult};
+use crate::request_threads::ReplyThread;
 use crate::state::{Applied, Change, ChangeResult, Command};
 
-/// Changes that may wait for a log entry. Further requests wait outside, until they are answered with `Pending`.
+/// Proposals that may wait for a log entry. Further requests wait outside, until they are answered with `Pending`.
 pub const QUEUE_CAPACITY: usize = 32_768;
 
 /// Entries in flight. Replicating, applying and replying overlap with enough of them; each
@@ -20,16 +21,17 @@ pub const QUEUE_CAPACITY: usize = 32_768;
 const MAX_IN_FLIGHT_COUNT: usize = 8;
 
 /// A batch ends once its changes have this many bytes. That also bounds the time for which it locks the state.
-const MAX_BATCH_BYTES: usize = 256 << 10;
+pub(super) const MAX_BATCH_BYTES: usize = 256 << 10;
 
 /// An upper bound of the encoded size of every change other than a mutation.
 const SMALL_CHANGE_BYTES: usize = 2048;
 
 pub struct Proposal {
-    change: Change,
+    changes: Vec<Change>,
     size_bytes: usize,
     /// Is dropped without a call if the leadership ends.
-    on_result: Box<dyn FnOnce(ChangeResult) + Send>,
+    on_results: Box<dyn FnOnce(Vec<ChangeResult>) + Send>,
+    reply_thread: ReplyThread,
 }
 
 impl Proposal {
@@ -39,7 +41,16 @@ impl Proposal {
         size_bytes: usize,
         on_result: impl FnOnce(ChangeResult) + Send + 'static,
     ) -> Self {
-        Self { change, size_bytes, on_result: Box::new(on_result) }
+        Self::with_changes(vec![change], size_bytes, |mut results| on_result(results.swap_remove(0)))
+    }
+
+    /// Like [`Self::new`], for `changes` that share a log entry.
+    pub(super) fn with_changes(
+        changes: Vec<Change>,
+        size_bytes: usize,
+        on_results: impl FnOnce(Vec<ChangeResult>) + Send + 'static,
+    ) -> Self {
+        Self { changes, size_bytes, on_results: Box::new(on_results), reply_thread: ReplyThread::get_current() }
     }
 }
 
@@ -88,14 +99,22 @@ impl Leader {
     }
 
     async fn write_batch(&self, batch: Vec<Proposal>) -> RequestResult<()> {
-        self.service.metrics.batch_sizes.observe(batch.len() as f64);
-        let (changes, callbacks): (Vec<_>, Vec<_>) =
-            batch.into_iter().map(|proposal| (proposal.change, proposal.on_result)).unzip();
+        let mut changes = Vec::with_capacity(batch.iter().map(|proposal| proposal.changes.len()).sum());
+        let callbacks = Vec::from_iter(batch.into_iter().map(|proposal| {
+            let change_count = proposal.changes.len();
+            changes.extend(proposal.changes);
+            (change_count, proposal.on_results, proposal.reply_thread)
+        }));
+        self.service.metrics.batch_sizes.observe(changes.len() as f64);
         expect_more_events();
         let command = Command { time: get_wall_time().into(), changes };
         let results =
             self.service.raft.write_in_term(self.term, &command).await.map_err(|_| RequestError::NotLeader)?;
-        callbacks.into_iter().zip(results).for_each(|(on_result, result)| on_result(result));
+        let mut results = results.into_iter();
+        for (change_count, on_results, reply_thread) in callbacks {
+            let results = Vec::from_iter(results.by_ref().take(change_count));
+            reply_thread.run_callback(move || on_results(results));
+        }
         Ok(())
     }
 }

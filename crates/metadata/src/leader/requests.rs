@@ -12,10 +12,8 @@ use epochfs_types::{FeatureVersion, SessionId};
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::allocations::Grant;
-use super::directory_leases::TicketGuard;
-use super::proposer::Proposal;
 use super::{Leader, RequestError, RequestResult};
-use crate::state::{Applied, Change, ChangeResult, EndOffset, SizeSource, State, Topic, check_request_limits};
+use crate::state::{Applied, Change, EndOffset, SizeSource, State, Topic, check_request_limits};
 
 const MAX_PATH_NAME_COUNT: usize = 2048;
 /// Longest wait of a prompt lookup for a size. It counts from the oldest unanswered query, so that the lookups of a dead
@@ -67,49 +65,18 @@ impl Leader {
         self.finish_mutation(session_id, applied).await
     }
 
-    /// Proposes `request` without a task, and passes `context` and the result to `on_result`. Returns both arguments if
-    /// the request is invalid or must wait first; [`Self::mutate`] handles those cases.
-    pub fn try_start_mutation<T: Send + 'static>(
-        &self,
-        request: Mutate,
-        deadline: Option<LeaderTime>,
-        context: T,
-        on_result: impl FnOnce(T, ChangeResult) + Send + 'static,
-    ) -> Option<(Mutate, T)> {
-        let may_wait = match request.operation {
-            Operation::Resize { .. } | Operation::Link { .. } | Operation::Allocate(_) => true,
-            Operation::SetAttributes { changes, .. } => changes.concerns_writers(),
-            ref operation => !self.is_supported(operation),
-        };
-        let (false, Ok(size_bytes), Ok(permit)) =
-            (may_wait, check_request_limits(&request), self.proposals.try_reserve())
-        else {
-            return Some((request, context));
-        };
-        let is_ready = |ticket: &TicketGuard| {
-            self.find_conflict(&request, ticket).is_none() && self.check_deadline(deadline).is_ok()
-        };
-        let ticket = self.begin_change(&request).ok().filter(is_ready);
-        let Some(finish_ticket) = ticket.map(TicketGuard::into_completion) else { return Some((request, context)) };
-        permit.send(Proposal::new(self.create_change(request, None), size_bytes, |result| {
-            finish_ticket();
-            on_result(context, result);
-        }));
-        None
-    }
-
     pub(super) fn get_leader_time(&self) -> LeaderTime {
         LeaderTime { term: self.term, boot_time: get_boot_time() }
     }
 
-    fn check_deadline(&self, deadline: Option<LeaderTime>) -> Result<(), MetadataError> {
+    pub(super) fn check_deadline(&self, deadline: Option<LeaderTime>) -> Result<(), MetadataError> {
         let now = self.get_leader_time();
         let has_passed = |deadline: LeaderTime| deadline.term != now.term || deadline.boot_time <= now.boot_time;
         if deadline.is_some_and(has_passed) { Err(MetadataError::Expired(now)) } else { Ok(()) }
     }
 
     /// Returns whether every member can decode `operation`.
-    fn is_supported(&self, operation: &Operation) -> bool {
+    pub(super) fn is_supported(&self, operation: &Operation) -> bool {
         !matches!(
             operation,
             Operation::ReleaseLease { .. }
@@ -122,7 +89,7 @@ impl Leader {
     }
 
     /// A refusal for lack of space goes through the log too, because an earlier attempt may have taken effect.
-    fn create_change(&self, mut request: Mutate, end_offset: Option<EndOffset>) -> Change {
+    pub(super) fn create_change(&self, mut request: Mutate, end_offset: Option<EndOffset>) -> Change {
         if end_offset.is_some() || !self.service.raft.is_full() {
             return Change::Mutate { request, end_offset };
         }

@@ -40,6 +40,16 @@ pub struct MutateBefore {
     pub deadline: LeaderTime,
 }
 
+/// Upper limit of the mutations in a [`MutateBatch`].
+pub const MAX_BATCH_MUTATION_COUNT: usize = 256;
+
+/// Independent mutations, each with the deadline of a [`MutateBefore`] or with none. It needs feature version 4.
+///
+/// The leader holds a batch only for its commit. A mutation that must wait for anything else gets `Pending`, and the
+/// client repeats it by itself.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct MutateBatch(pub Vec<(Mutate, Option<LeaderTime>)>);
+
 /// A moment on the clock of one leader. No leader has the default term.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LeaderTime {
