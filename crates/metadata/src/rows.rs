@@ -9,7 +9,6 @@
 
 mod pending_changes;
 
-use std::collections::btree_map::Entry;
 use std::ops::RangeInclusive;
 
 use epochfs_raft::{StateError, Table};
@@ -110,8 +109,8 @@ pub struct Rows {
     pending_changes: PendingChanges,
     /// Number of cached rows at the last transaction, without those that it has swept.
     initial_row_count: usize,
-    /// The range of the cached rows that the running transaction writes to the B-tree.
-    swept_keys: Option<RangeInclusive<Key>>,
+    /// The cached rows that the running transaction writes to the B-tree.
+    swept_keys: Vec<Key>,
     value_buffer: Vec<u8>,
     next_sequence: u64,
     /// Bytes that were added to the journal since the last sweep started.
@@ -134,7 +133,7 @@ impl Rows {
             rows.unswept_bytes += record.value().len();
             for change in decode_changes(record.value()) {
                 let (key, value) = change?;
-                rows.cached_rows.get_entry(key).or_default().value = value.map(Box::from);
+                rows.cached_rows.insert_row(key, false).value = value.map(Box::from);
             }
         }
         rows.initial_row_count = rows.cached_rows.count_rows();
@@ -194,7 +193,7 @@ impl Rows {
         self.value_buffer.clear();
         self.value_buffer = self.feature_version.append_stored(std::mem::take(&mut self.value_buffer), value);
         self.pending_changes.add_change(key, Some(&self.value_buffer));
-        let row = self.cached_rows.get_entry(key).or_insert(CachedRow { is_new, ..CachedRow::default() });
+        let row = self.cached_rows.insert_row(key, is_new);
         row.is_swept = false;
         match &mut row.value {
             Some(value) if value.len() == self.value_buffer.len() => value.copy_from_slice(&self.value_buffer),
@@ -205,9 +204,8 @@ impl Rows {
     /// Removes the row `key`.
     pub fn remove(&mut self, key: Key) {
         self.pending_changes.add_change(key, None);
-        match self.cached_rows.get_entry(key) {
-            Entry::Occupied(entry) if entry.get().is_new => drop(entry.remove()),
-            entry => drop(entry.insert_entry(CachedRow::default())),
+        if !self.cached_rows.drop_row_if(key, |row| row.is_new) {
+            *self.cached_rows.insert_row(key, false) = CachedRow::default();
         }
     }
 
@@ -255,25 +253,26 @@ impl Rows {
     /// Adds up to `row_count_target` or [`Sweep::min_row_count`] rows to `changes`, and returns their number.
     fn advance_sweep(&mut self, row_count_target: usize, changes: &mut RowChanges) -> usize {
         let Some(sweep) = &mut self.sweep else { return 0 };
-        let (first_key, mut row_count) = (sweep.next_key, 0);
-        let mut remaining_rows = self.cached_rows.iter_range_mut(first_key..=Key::MAX);
-        for (key, row) in remaining_rows.by_ref().take(row_count_target.max(sweep.min_row_count)) {
-            (row.is_new, row.is_swept) = (false, true);
-            append_encoded(&mut changes.swept_rows, &(key, row.value.as_deref().map(ByteString)));
-            (self.swept_keys, row_count) = (Some(first_key..=key), row_count + 1);
-        }
-        match remaining_rows.next() {
-            Some((key, _)) => sweep.next_key = key,
+        let mut remaining_keys = self.cached_rows.iter_range(sweep.next_key..=Key::MAX).map(|(key, _)| key);
+        self.swept_keys = remaining_keys.by_ref().take(row_count_target.max(sweep.min_row_count)).collect();
+        match remaining_keys.next() {
+            Some(key) => sweep.next_key = key,
             None => changes.obsolete_sequence_end = self.sweep.take().map(|sweep| sweep.first_sequence),
         }
-        row_count
+        drop(remaining_keys);
+        for &key in &self.swept_keys {
+            let row = self.cached_rows.insert_row(key, false);
+            (row.is_new, row.is_swept) = (false, true);
+            append_encoded(&mut changes.swept_rows, &(key, row.value.as_deref().map(ByteString)));
+        }
+        self.swept_keys.len()
     }
 
     /// Switches to `transaction`, which shows the last one, and drops the swept rows from memory.
     pub fn finish_transaction(&mut self, transaction: &ReadTransaction) -> Result<(), StateError> {
         self.stored_rows = Some(transaction.open_table(ROW_TABLE)?);
-        if let Some(keys) = self.swept_keys.take() {
-            self.cached_rows.remove_swept_rows(keys);
+        for key in std::mem::take(&mut self.swept_keys) {
+            self.cached_rows.drop_row_if(key, |row| row.is_swept);
         }
         Ok(())
     }

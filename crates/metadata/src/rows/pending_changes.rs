@@ -9,6 +9,9 @@ use super::{ByteString, Key, append_encoded, decode_changes};
 
 /// Shorter records keep their superseded changes.
 const MIN_COMPACTED_BYTES: usize = 1 << 20;
+/// A shorter change counts only with a fraction of its length, because a compaction would take longer than it saves.
+const MIN_LARGE_CHANGE_BYTES: usize = 1024;
+const SMALL_CHANGE_DIVISOR: usize = 32;
 /// A record ends with the change that reaches this length.
 const TARGET_RECORD_BYTES: usize = 16 << 20;
 
@@ -16,6 +19,7 @@ const TARGET_RECORD_BYTES: usize = 16 << 20;
 pub(super) struct PendingChanges {
     /// The encoded changes, oldest first.
     records: Vec<Vec<u8>>,
+    /// Their counted length.
     total_bytes: usize,
     /// `total_bytes` after the last compaction.
     compacted_bytes: usize,
@@ -43,7 +47,9 @@ impl PendingChanges {
         let record = self.records.last_mut().expect("a record was added");
         let old_bytes = record.len();
         append_encoded(record, &(key, value.map(ByteString)));
-        self.total_bytes += record.len() - old_bytes;
+        let change_bytes = record.len() - old_bytes;
+        self.total_bytes +=
+            change_bytes.div_ceil(if change_bytes < MIN_LARGE_CHANGE_BYTES { SMALL_CHANGE_DIVISOR } else { 1 });
     }
 
     fn remove_superseded_changes(&mut self) {

@@ -36,7 +36,10 @@ impl State {
                 self.files_to_repair.insert(InodeId(key.1), &status);
             }
         }
-        self.open_files.values_mut().for_each(OpenFile::update_summary);
+        for file in self.open_files.values_mut() {
+            file.update_summary();
+            file.may_lack_name = true;
+        }
         Ok(())
     }
 
@@ -114,7 +117,7 @@ impl State {
         if !self.is_range_holder(inode_id, session_id) {
             return Ok(false);
         }
-        let OpenFile { summary, status, .. } = &self.open_files[&inode_id];
+        let OpenFile { summary, status, .. } = &*self.open_files[&inode_id];
         let has_current_contents =
             status.truncation.is_none() && self.get_inode(inode_id)?.get_data()?.contents == contents;
         Ok(has_current_contents && !summary.has_unclaimed_access && !summary.is_exclusive_elsewhere(session_id))
@@ -246,6 +249,7 @@ impl State {
     fn add_handle(&mut self, caller: Caller, inode_id: InodeId, inode: &Inode, access: Access) -> StateResult<Opened> {
         let is_writer = access != Access::Read;
         let file = self.open_files.entry(inode_id).or_default();
+        file.may_lack_name |= inode.link_count == 0;
         let (lease, session_lease) = match file.find_holder(caller.session_id) {
             _ if !file.index.has_holder(Property::UsesSessionLease) => {
                 (file.select_lease(caller.session_id, is_writer), None)
@@ -445,9 +449,9 @@ impl State {
         if !file.holders.is_empty() {
             return Ok(());
         }
-        let (inode, status) = (self.get_inode(inode_id)?, file.status);
-        let is_kept = inode.link_count > 0 || self.is_retained(inode_id);
-        if is_kept && status.needs_repair() {
+        let (inode, status) = (file.may_lack_name.then(|| self.get_inode(inode_id)).transpose()?, file.status);
+        let deleted_inode = inode.filter(|inode| inode.link_count == 0 && !self.is_retained(inode_id));
+        if deleted_inode.is_none() && status.needs_repair() {
             return Ok(());
         }
         self.open_files.remove(&inode_id);
@@ -457,9 +461,6 @@ impl State {
         if status != FileStatus::default() {
             self.rows.remove(RowKind::FileStatus.get_key(inode_id.0, 0));
         }
-        if !is_kept {
-            self.delete_inode(inode_id, &inode)?;
-        }
-        Ok(())
+        deleted_inode.map_or(Ok(()), |inode| self.delete_inode(inode_id, &inode))
     }
 }

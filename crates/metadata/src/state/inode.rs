@@ -140,11 +140,25 @@ impl State {
 
     /// Like [`Self::read_inode`], but it returns `None` for a deleted inode.
     pub(super) fn find_inode(&self, inode_id: InodeId) -> StateResult<Option<Inode>> {
+        if let Some(directory) = self.changed_directories.get(&inode_id) {
+            return Ok(Some(directory.clone()));
+        }
         Ok(self.rows.get(get_inode_key(inode_id))?)
     }
 
     pub(super) fn put_inode(&mut self, inode_id: InodeId, inode: &Inode) {
+        if inode.is_directory() {
+            self.changed_directories.remove(&inode_id);
+        } else if inode.link_count == 0 {
+            self.open_files.entry(inode_id).and_modify(|file| file.may_lack_name = true);
+        }
         self.rows.put(get_inode_key(inode_id), inode);
+    }
+
+    pub(super) fn store_changed_directories(&mut self) {
+        for (inode_id, directory) in std::mem::take(&mut self.changed_directories) {
+            self.rows.put(get_inode_key(inode_id), &directory);
+        }
     }
 
     pub(super) fn build_attributes(&self, inode_id: InodeId, inode: &Inode) -> Attributes {

@@ -145,7 +145,9 @@ pub struct State {
     sessions: BTreeMap<SessionId, Session>,
     sessions_by_nonce: BTreeMap<u64, SessionId>,
     /// The files that have a handle or a pending repair. Nothing deterministic iterates over it.
-    open_files: FxHashMap<InodeId, OpenFile>,
+    open_files: FxHashMap<InodeId, Box<OpenFile>>,
+    /// The directories whose entries the current command has changed. Their rows are written once, at its end.
+    changed_directories: FxHashMap<InodeId, inode::Inode>,
     files_to_repair: repairs::RepairQueues,
     files_with_queued_locks: BTreeSet<InodeId>,
     removal_leases: BTreeMap<InodeId, SessionId>,
@@ -175,6 +177,7 @@ impl State {
     pub fn apply_command(&mut self, command: Command) -> Result<Vec<ChangeResult>, StateError> {
         self.now = command.time;
         let results = command.changes.into_iter().map(|change| split_failure(self.apply_change(change))).collect();
+        self.store_changed_directories();
         self.rows.put(HEADER_KEY, &self.header);
         results
     }

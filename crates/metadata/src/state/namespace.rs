@@ -161,7 +161,7 @@ impl State {
         }
         count_entry_change(&mut parent, old_target, new_target.map(|(_, inode)| inode));
         parent.mark_modified(self.now);
-        self.put_inode(parent_id, &parent);
+        self.changed_directories.insert(parent_id, parent);
         self.put_entry(bucket, new_target);
     }
 
@@ -184,6 +184,7 @@ impl State {
     }
 
     pub(super) fn delete_inode(&mut self, inode_id: InodeId, inode: &Inode) -> StateResult<()> {
+        self.changed_directories.remove(&inode_id);
         self.rows.remove(get_inode_key(inode_id));
         self.header.inode_count -= 1;
         if inode.has_extended_attributes {

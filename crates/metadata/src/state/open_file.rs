@@ -170,6 +170,8 @@ pub struct OpenFile {
     pub status: FileStatus,
     /// Derived from `index` and `status`.
     pub summary: Summary,
+    /// If false, the inode has a name, so its last close need not read it.
+    pub may_lack_name: bool,
 }
 
 impl OpenFile {
