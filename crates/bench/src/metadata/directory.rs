@@ -34,15 +34,22 @@ impl Directory {
         })
     }
 
-    /// Creates `name` with `O_EXCL`, writes `data`, and closes the file.
-    pub async fn create_file(&self, name: &str, data: &Bytes) -> Result<()> {
+    /// Creates `name` with `O_EXCL`, writes `data`, and closes the file. `should_sync` adds an `fsync`.
+    pub async fn create_file(&self, name: &str, data: &Bytes, should_sync: bool) -> Result<()> {
         match self {
-            Self::Mount(path) => std::fs::File::create_new(path.join(name))?.write_all(data)?,
+            Self::Mount(path) => {
+                let mut file = std::fs::File::create_new(path.join(name))?;
+                file.write_all(data)?;
+                should_sync.then(|| file.sync_all()).transpose()?;
+            }
             Self::Library(client, inode_id) => {
                 let options = OpenOptions { exclusive: true, ..OpenOptions::CREATE };
                 let (file, _) = client.create_file(*inode_id, name.as_bytes(), get_permissions(), options).await?;
                 if !data.is_empty() {
                     file.write(0, data.clone()).await?;
+                }
+                if should_sync {
+                    file.sync().await?;
                 }
                 file.close().await?;
             }
@@ -84,20 +91,24 @@ impl Directory {
         }
     }
 
-    /// Opens or creates `name` for writing and takes a shared `flock`, as each rank of a parallel HDF5 program does.
-    pub async fn open_shared_file(&self, name: &str, rank: u64) -> Result<OpenFile> {
+    /// Opens the existing file `name` for writing. A library client first looks it up, as a mount does.
+    ///
+    /// With `lock_owner` it takes a shared `flock`, as each rank of an HDF5 program does.
+    pub async fn open_shared_file(&self, name: &str, lock_owner: Option<u64>) -> Result<OpenFile> {
         match self {
             Self::Mount(path) => {
                 let file = std::fs::File::options().write(true).create(true).truncate(false).open(path.join(name))?;
-                file.lock_shared()?;
+                lock_owner.map(|_| file.lock_shared()).transpose()?;
                 Ok(OpenFile::Mount(file))
             }
-            Self::Library(client, inode_id) => {
-                let (file, _) =
-                    client.create_file(*inode_id, name.as_bytes(), get_permissions(), OpenOptions::CREATE).await?;
-                let (kind, mode, process_id) = (LockKind::WholeFile, LockMode::Shared, std::process::id());
-                let lock = Lock { kind, owner: rank, process_id, mode, first_offset: 0, last_offset: u64::MAX };
-                file.set_lock(lock, true).await?;
+            Self::Library(client, directory_id) => {
+                let inode_id = client.lookup(*directory_id, name.as_bytes()).await?.inode_id;
+                let file = client.open_inode(inode_id, OpenOptions::WRITE).await?;
+                if let Some(owner) = lock_owner {
+                    let (kind, mode, process_id) = (LockKind::WholeFile, LockMode::Shared, std::process::id());
+                    let lock = Lock { kind, owner, process_id, mode, first_offset: 0, last_offset: u64::MAX };
+                    file.set_lock(lock, true).await?;
+                }
                 Ok(OpenFile::Library(Box::new(file)))
             }
         }

@@ -4,13 +4,14 @@
 
 mod directory;
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use directory::Directory;
+use epochfs_runtime::Buffer;
 use futures::future::try_join_all;
 use serde::Serialize;
 use tokio::sync::Barrier;
@@ -31,7 +32,9 @@ pub enum MetadataPhase {
     Stat,
     /// List the directory through one client, and check that each file appears once
     List,
-    /// Open and flock one file on all ranks at once, then close it
+    /// Open one file on all ranks at once, write one record of --size on each, then close it
+    Open,
+    /// Like open, with a shared flock on each rank
     Share,
     /// Remove every file, and the directory
     Delete,
@@ -48,6 +51,8 @@ pub struct MetadataWorkload {
     pub file_count: u64,
     /// Size of each file.
     pub file_bytes: u64,
+    /// Whether each created file is synced before it is closed.
+    pub should_sync: bool,
 }
 
 /// The figures of one [`MetadataPhase`].
@@ -55,10 +60,14 @@ pub struct MetadataWorkload {
 pub struct MetadataReport {
     /// The phase.
     pub phase: MetadataPhase,
-    /// Files, or ranks for `share`.
+    /// Files, or ranks for `open` and `share`.
     pub operation_count: u64,
     /// Time until the last rank finished.
     pub wall_seconds: f64,
+    /// For a shared file, the time until all ranks had opened it.
+    pub open_seconds: Option<f64>,
+    /// For a shared file, the time from the last rank's write until the last close.
+    pub close_seconds: Option<f64>,
     /// `operation_count` divided by `wall_seconds`.
     pub operations_per_second: f64,
     /// Time of one operation. `None` for `list`.
@@ -80,13 +89,21 @@ struct PhaseState {
     directories: Vec<Directory>,
     data: Bytes,
     barrier: Barrier,
+    /// When all ranks had opened the shared file, and when all had written it.
+    barrier_times: [OnceLock<Instant>; 2],
     progress_count: Arc<AtomicU64>,
+}
+
+impl MetadataPhase {
+    fn shares_file(self) -> bool {
+        matches!(self, Self::Open | Self::Share)
+    }
 }
 
 impl MetadataWorkload {
     /// Returns the number of operations in `phase`.
     pub fn count_operations(&self, phase: MetadataPhase) -> u64 {
-        if phase == MetadataPhase::Share { self.rank_count } else { self.file_count }
+        if phase.shares_file() { self.rank_count } else { self.file_count }
     }
 }
 
@@ -121,16 +138,29 @@ impl MetadataBenchmark {
             try_join_all(self.file_systems.iter().map(|file_system| Directory::resolve(file_system, &path))).await?;
         let data = (0..workload.file_bytes).map(|_| rand::random::<u8>()).collect();
         let barrier = Barrier::new(workload.rank_count as usize);
-        let state = Arc::new(PhaseState { workload, phase, directories, data, barrier, progress_count });
+        if phase.shares_file() {
+            directories[0].create_file(SHARED_FILE_NAME, &Bytes::new(), false).await?;
+        }
+        let barrier_times = Default::default();
+        let state = Arc::new(PhaseState { workload, phase, directories, data, barrier, barrier_times, progress_count });
 
         let (stop_sender, stop_receiver) = tokio::sync::oneshot::channel();
-        let probe = self.spawn_rank(run_probe(Directory::resolve(file_system, &probe_path).await?, stop_receiver));
+        let probe =
+            file_system.spawn_task(run_probe(Directory::resolve(file_system, &probe_path).await?, stop_receiver));
         let start_time = Instant::now();
         let rank_count = if phase == MetadataPhase::List { 1 } else { workload.rank_count };
-        let result = join_tasks((0..rank_count).map(|rank| self.spawn_rank(state.clone().run_rank(rank)))).await;
+        let result =
+            try_join_all((0..rank_count).map(|rank| file_system.spawn_task(state.clone().run_rank(rank)))).await;
         let wall_seconds = start_time.elapsed().as_secs_f64();
+        let [open_time, write_time] = state.barrier_times.each_ref().map(OnceLock::get);
+        let close_seconds = write_time.map(|time| time.elapsed().as_secs_f64());
         drop(stop_sender);
-        let (latencies, probe_latencies) = (result?.concat(), probe.await??);
+        let (latencies, probe_latencies) = (result?.concat(), probe.await?);
+        if phase.shares_file() {
+            let size = state.directories[0].get_file_size(SHARED_FILE_NAME).await?;
+            let expected_size = rank_count * workload.file_bytes;
+            ensure!(size == expected_size, "the size of the shared file is {size}; expected {expected_size}");
+        }
 
         file_system.remove_path(&probe_path).await?;
         file_system.remove_path(&format!("{path}/{SHARED_FILE_NAME}")).await?;
@@ -142,18 +172,12 @@ impl MetadataBenchmark {
             phase,
             operation_count,
             wall_seconds,
+            open_seconds: open_time.map(|time| (*time - start_time).as_secs_f64()),
+            close_seconds,
             operations_per_second: operation_count as f64 / wall_seconds,
             latency_seconds: Percentiles::compute(latencies),
             probe_latency_seconds: Percentiles::compute(probe_latencies),
         })
-    }
-
-    /// Runs `future` on its own thread if it makes blocking system calls.
-    fn spawn_rank<T: Send + 'static>(&self, future: impl Future<Output = T> + Send + 'static) -> JoinHandle<T> {
-        match self.file_systems[0] {
-            FileSystem::Mount(_) => tokio::task::spawn_blocking(|| tokio::runtime::Handle::current().block_on(future)),
-            FileSystem::Library(_) => tokio::spawn(future),
-        }
     }
 }
 
@@ -168,7 +192,7 @@ async fn run_probe(
     let mut latencies = Vec::new();
     while tokio::time::timeout(PROBE_INTERVAL, &mut stop_receiver).await.is_err() {
         let start_time = Instant::now();
-        directory.create_file("probe", &Bytes::new()).await.context("cannot create the probe file")?;
+        directory.create_file("probe", &Bytes::new(), false).await.context("cannot create the probe file")?;
         directory.remove_file("probe").await.context("cannot remove the probe file")?;
         latencies.push(start_time.elapsed());
     }
@@ -190,7 +214,9 @@ impl PhaseState {
         let directory = &self.directories[client_index % self.directories.len()];
         match self.phase {
             MetadataPhase::List => self.check_listing(directory).await.map(|()| Vec::new()),
-            MetadataPhase::Share => self.measure_shared_open(directory, rank).await.map(|latency| vec![latency]),
+            MetadataPhase::Open | MetadataPhase::Share => {
+                self.measure_shared_open(directory, rank).await.map(|latency| vec![latency])
+            }
             _ => {
                 let mut latencies = Vec::new();
                 for file_index in (rank..self.workload.file_count).step_by(self.workload.rank_count as usize) {
@@ -208,7 +234,7 @@ impl PhaseState {
 
     async fn run_file_operation(&self, directory: &Directory, name: &str) -> Result<()> {
         match self.phase {
-            MetadataPhase::Create => directory.create_file(name, &self.data).await,
+            MetadataPhase::Create => directory.create_file(name, &self.data, self.workload.should_sync).await,
             MetadataPhase::Delete => directory.remove_file(name).await,
             _ => {
                 let (size, expected_size) = (directory.get_file_size(name).await?, self.workload.file_bytes);
@@ -236,11 +262,23 @@ impl PhaseState {
     /// Returns the time that the open and the lock took. No rank closes the file before all have opened it.
     async fn measure_shared_open(&self, directory: &Directory, rank: u64) -> Result<Duration> {
         let start_time = Instant::now();
-        let result = directory.open_shared_file(SHARED_FILE_NAME, rank).await;
+        let lock_owner = (self.phase == MetadataPhase::Share).then_some(rank);
+        let mut result = directory.open_shared_file(SHARED_FILE_NAME, lock_owner).await;
         let latency = start_time.elapsed();
         self.progress_count.fetch_add(1, Ordering::Relaxed);
-        self.barrier.wait().await;
-        result.context("cannot open and lock the shared file")?.save_and_close().await?;
+        self.wait_for_ranks(0).await;
+        if let Some(file) = result.as_ref().ok().filter(|_| !self.data.is_empty()) {
+            let mut data = Buffer::allocate(self.data.len());
+            data.copy_from_slice(&self.data);
+            result = file.write(rank * self.workload.file_bytes, data).await.and(result);
+        }
+        self.wait_for_ranks(1).await;
+        result.context("cannot use the shared file")?.save_and_close().await?;
         Ok(latency)
+    }
+
+    async fn wait_for_ranks(&self, barrier_index: usize) {
+        self.barrier.wait().await;
+        self.barrier_times[barrier_index].get_or_init(Instant::now);
     }
 }

@@ -15,8 +15,8 @@ use super::{PROGRESS_INTERVAL, select_target};
 use crate::arguments::GlobalArguments;
 use crate::progress::Progress;
 
-/// Through mounts each rank is a thread of the runtime's blocking pool, which has 512.
-const MAX_MOUNT_RANK_COUNT: u64 = 500;
+/// Through mounts each rank is a thread.
+const MAX_MOUNT_RANK_COUNT: u64 = 32_768;
 const MAX_FILE_SIZE: ByteSize = ByteSize::mib(64);
 
 #[derive(clap::Args)]
@@ -36,6 +36,9 @@ pub struct MetadataArguments {
     /// Bytes per file
     #[arg(long, default_value = "0B")]
     size: ByteSize,
+    /// Call fsync on each created file before closing it
+    #[arg(long)]
+    fsync: bool,
     /// The phases to run, in this order
     #[arg(
         long,
@@ -71,7 +74,13 @@ impl MetadataArguments {
         );
         let target = select_target(global, self.mount_points, self.clients)?;
         let seed = self.seed.unwrap_or_else(|| epochfs_runtime::get_random_u64() >> 16);
-        let workload = MetadataWorkload { seed, rank_count, file_count: self.files, file_bytes: self.size.0 };
+        let workload = MetadataWorkload {
+            seed,
+            rank_count,
+            file_count: self.files,
+            file_bytes: self.size.0,
+            should_sync: self.fsync,
+        };
         let start_time = Instant::now();
         let benchmark = MetadataBenchmark::connect(workload, &target).await?;
         let connect_seconds = start_time.elapsed().as_secs_f64();
@@ -108,7 +117,7 @@ fn format_phase_name(phase: MetadataPhase) -> String {
 }
 
 fn format_report(report: &Report) -> String {
-    let MetadataWorkload { seed, rank_count, file_count, file_bytes } = report.workload;
+    let MetadataWorkload { seed, rank_count, file_count, file_bytes, .. } = report.workload;
     let format_latency = |latency: Option<Percentiles>| {
         latency.map_or("-".to_owned(), |latency| {
             [latency.p50, latency.p99, latency.max].map(|seconds| format!("{:.2}", seconds * 1e3)).join(" / ")
@@ -124,6 +133,11 @@ fn format_report(report: &Report) -> String {
             (format_latency(phase.latency_seconds), format_latency(phase.probe_latency_seconds));
         let (name, seconds, rate) = (format_phase_name(phase.phase), phase.wall_seconds, phase.operations_per_second);
         format!("{name:<7} {seconds:>9.3} {rate:>11.0}  {latency:<28} {probe_latency}")
+    }));
+    lines.extend(report.phases.iter().filter_map(|phase| {
+        let (name, open_seconds, close_seconds) =
+            (format_phase_name(phase.phase), phase.open_seconds?, phase.close_seconds?);
+        Some(format!("{name}: all ranks opened the file in {open_seconds:.3} s, and closed it in {close_seconds:.3} s"))
     }));
     lines.join("\n")
 }
