@@ -20,6 +20,12 @@ pub const QUEUE_CAPACITY: usize = 32_768;
 /// further one makes the batches smaller.
 const MAX_IN_FLIGHT_COUNT: usize = 8;
 
+/// After an entry with this many changes, the next one waits until fewer entries are in flight, unless it would be full.
+/// Under such a load, the fixed cost of an entry matters more than the wait.
+const MIN_BUSY_CHANGE_COUNT: usize = 32;
+const BUSY_IN_FLIGHT_COUNT: usize = 2;
+const FULL_BATCH_PROPOSAL_COUNT: usize = 256;
+
 /// A batch ends once its changes have this many bytes. That also bounds the time for which it locks the state.
 pub(super) const MAX_BATCH_BYTES: usize = 256 << 10;
 
@@ -86,13 +92,17 @@ impl Leader {
 
     /// Returns when a write has failed.
     pub(super) async fn run_proposer(self: Arc<Self>, mut receiver: mpsc::Receiver<Proposal>) {
-        let mut writes = FuturesUnordered::new();
+        let (mut writes, mut is_busy) = (FuturesUnordered::new(), false);
         loop {
+            let should_collect = is_busy && receiver.len() < FULL_BATCH_PROPOSAL_COUNT;
+            let max_count = if should_collect { BUSY_IN_FLIGHT_COUNT } else { MAX_IN_FLIGHT_COUNT };
             tokio::select! {
                 biased;
                 Some(result) = writes.next() => if result == Err(RequestError::NotLeader) { return },
-                Some(proposal) = receiver.recv(), if writes.len() < MAX_IN_FLIGHT_COUNT => {
-                    writes.push(self.write_batch(collect_batch(proposal, &mut receiver)));
+                Some(proposal) = receiver.recv(), if writes.len() < max_count => {
+                    let batch = collect_batch(proposal, &mut receiver);
+                    is_busy = batch.iter().map(|proposal| proposal.changes.len()).sum::<usize>() >= MIN_BUSY_CHANGE_COUNT;
+                    writes.push(self.write_batch(batch));
                 }
             }
         }
