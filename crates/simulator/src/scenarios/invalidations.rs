@@ -229,9 +229,12 @@ pub(super) async fn saves_beside_a_paused_deferred_open(injector: Arc<Injector>)
             Ok([source.inode_id, target.inode_id])
         })
         .await;
-        let (file, _other_file) =
-            join(open_without_handle(&reader, source_id, "file"), open_without_handle(&other, target_id, "other"))
-                .await;
+        // The pause must follow the reader's open before that gets its handle, and within the other client's lease.
+        let open_last = async {
+            sleep(Duration::from_millis(400)).await;
+            open_without_handle(&reader, source_id, "file").await
+        };
+        let (file, _other_file) = join(open_last, open_without_handle(&other, target_id, "other")).await;
         let file_id = file.get_inode();
         let change_name = move |client: epochfs_client::Client| async move {
             match change {
