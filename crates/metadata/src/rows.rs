@@ -154,6 +154,12 @@ impl Rows {
         stored_rows.get(key.encode().as_slice())?.map(|value| decode_value(value.value())).transpose()
     }
 
+    /// Loads the cached rows of `keys` into the processor's cache, with overlapping misses.
+    pub fn prefetch_rows(&self, keys: &[Key]) {
+        let values = Vec::from_iter(keys.iter().filter_map(|key| self.cached_rows.get_row(*key)?.value.as_deref()));
+        values.iter().for_each(|value| _ = std::hint::black_box((value.first().copied(), value.last().copied())));
+    }
+
     /// Returns the first `limit` rows within `keys`.
     pub fn scan<T: DeserializeOwned>(
         &self,

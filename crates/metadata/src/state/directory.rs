@@ -98,13 +98,17 @@ impl State {
         Ok(inode)
     }
 
-    /// Returns the bucket of `name`, without checking that `directory_id` is a directory.
-    pub(super) fn get_bucket<'a>(&self, directory_id: InodeId, name: &'a [u8]) -> StateResult<Bucket<'a>> {
-        check_name(name)?;
+    pub(super) fn get_bucket_key(&self, directory_id: InodeId, name: &[u8]) -> Key {
         let NameHash { seed, dropped_bit_count } = self.header.name_hash;
         let hash = SipHasher13::new_with_keys(seed, directory_id.0).hash(name);
         // Hash 0 is unused, because its cookies are reserved.
-        let key = RowKind::Bucket.get_key(directory_id.0, (hash >> dropped_bit_count) + 1);
+        RowKind::Bucket.get_key(directory_id.0, (hash >> dropped_bit_count) + 1)
+    }
+
+    /// Returns the bucket of `name`, without checking that `directory_id` is a directory.
+    pub(super) fn get_bucket<'a>(&self, directory_id: InodeId, name: &'a [u8]) -> StateResult<Bucket<'a>> {
+        check_name(name)?;
+        let key = self.get_bucket_key(directory_id, name);
         Ok(Bucket { key, name, entries: self.rows.get(key)?.unwrap_or_default() })
     }
 

@@ -23,6 +23,7 @@ mod namespace;
 mod open_file;
 mod permissions;
 mod policies;
+mod prefetch;
 mod queries;
 mod removal_leases;
 mod rename;
@@ -54,6 +55,7 @@ use epochfs_types::{Epoch, FeatureVersion, SessionId};
 use keys::HEADER_KEY;
 pub use mutation::check_request_limits;
 use open_file::OpenFile;
+use prefetch::PREFETCHED_CHANGE_COUNT;
 pub use repairs::Repair;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -176,10 +178,16 @@ impl State {
     /// Applies `command`, and returns one result for each of its changes.
     pub fn apply_command(&mut self, command: Command) -> Result<Vec<ChangeResult>, StateError> {
         self.now = command.time;
-        let results = command.changes.into_iter().map(|change| split_failure(self.apply_change(change))).collect();
+        let (mut results, mut changes) = (Vec::with_capacity(command.changes.len()), command.changes.into_iter());
+        while !changes.as_slice().is_empty() {
+            self.prefetch_changes(&changes.as_slice()[..changes.len().min(PREFETCHED_CHANGE_COUNT)]);
+            for change in changes.by_ref().take(PREFETCHED_CHANGE_COUNT) {
+                results.push(split_failure(self.apply_change(change))?);
+            }
+        }
         self.store_changed_directories();
         self.rows.put(HEADER_KEY, &self.header);
-        results
+        Ok(results)
     }
 
     /// Returns the version of the changes, rows and leases that the service may use.
