@@ -55,8 +55,10 @@ pub(crate) struct FilePermit<'a> {
 
 impl Drop for FilePermit<'_> {
     fn drop(&mut self) {
+        // Waking the next request can drop its task, and so its permit, while the runtime shuts down.
+        self.permit = None;
         let mut files = self.permits.files.lock();
-        (self.permit, self.semaphore) = (None, None);
+        self.semaphore = None;
         if files.get(&self.key).is_some_and(|semaphore| Arc::strong_count(semaphore) == 1) {
             files.remove(&self.key);
         }

@@ -70,7 +70,8 @@ fn open_returns_beside_8000_waiting_opens() {
         let create_file = async |index: u32| holder.open_path(&index.to_string(), OpenOptions::CREATE).await;
         let files = try_join_all((0..500).map(create_file)).await.unwrap();
         let _holds = Vec::from_iter(files.iter().map(|file| file.try_hold_lease(Lease::Exclusive).unwrap()));
-        let opens = files.iter().cycle().take(8000).map(|file| client.open_inode(file.get_inode(), OpenOptions::WRITE));
+        // Opens by inode would share 500 requests.
+        let opens = (0..8000).map(async |index| client.open_path(&(index % 500).to_string(), OpenOptions::WRITE).await);
         let open_other_file = async {
             // Each 0.5 s, 512 opens return the permits of their kind.
             tokio::time::sleep(Duration::from_secs(10)).await;

@@ -67,6 +67,17 @@ fn close_reports_the_lost_writes_of_a_replaced_session() {
     });
 }
 
+#[test]
+fn runtime_shuts_down_beside_opens_that_wait_for_one_handle() {
+    run_with_cluster(async |cluster| {
+        let (client, holder) = (cluster.connect_client().await, cluster.connect_client().await);
+        let file = holder.open_path("/held", OpenOptions::CREATE).await.unwrap();
+        let _hold = file.try_hold_lease(epochfs_client::metadata::Lease::Exclusive).unwrap();
+        let opens = (0..8).map(|_| client.open_inode(file.get_inode(), OpenOptions::WRITE));
+        assert!(futures::poll!(futures::future::join_all(opens)).is_pending());
+    });
+}
+
 /// The service refuses more than 16,384 handles of one file in a session.
 #[test]
 fn files_of_one_inode_share_a_handle_until_the_last_is_closed() {
