@@ -17,6 +17,7 @@ from typing import Any
 
 # The servers apply deletions, and the mounts send their releases, after the last call has returned.
 SETTLE_SECONDS = 1.5
+LOG_METRICS = {"log_entries": "count", "changes": "sum"}
 
 
 def run_command(*command: object) -> str:
@@ -46,11 +47,11 @@ def read_metrics(directory: Path, node_name: str) -> dict[str, float]:
 
 
 def count_requests(metrics: dict[str, float]) -> Counter[str]:
-    """Returns the number of requests of each method, and of log entries."""
-    counts: Counter[str] = Counter()
+    """Returns the number of requests of each method, of log entries, and of their changes."""
+    counts = Counter({name: int(metrics[f"epochfs_metadata_batch_changes_{key}"]) for name, key in LOG_METRICS.items()})
     for key, value in metrics.items():
-        if match := re.fullmatch(r'epochfs_metadata_(?:request_duration_seconds_count\{\w+="(\w+)"\}|batch\w+_count)', key):
-            counts[match[1] or "log_entries"] = int(value)
+        if match := re.fullmatch(r'epochfs_metadata_request_duration_seconds_count\{method="(\w+)"\}', key):
+            counts[match[1]] = int(value)
     return counts
 
 

@@ -283,18 +283,12 @@ impl Routes<'_> {
     }
 
     fn add_batch_method(&mut self) {
-        let mutation_durations = self.service.metrics.get_request_durations("mutate");
-        self.add_handler("mutate_batch", move |MutateBatch(requests), reply| {
-            let (leader, mutation_durations) = (reply.leader.clone(), mutation_durations.clone());
-            if let Err(error) = leader.check_not_suspended() {
-                return reply.send(Ok(Err(error)));
+        self.add_handler("mutate", |MutateBatch(requests), reply| {
+            let leader = reply.leader.clone();
+            match leader.check_not_suspended() {
+                Ok(()) => leader.start_mutation_batch(requests, |results| reply.send(Ok(Ok(results)))),
+                Err(error) => reply.send(Ok(Err(error))),
             }
-            leader.start_mutation_batch(requests, move |results| {
-                let seconds = reply.start_time.elapsed().as_secs_f64();
-                let answered_results = results.iter().filter(|result| !matches!(result, Err(MetadataError::Pending)));
-                answered_results.for_each(|_| mutation_durations.observe(seconds));
-                reply.send(Ok(Ok(results)));
-            });
         });
     }
 
