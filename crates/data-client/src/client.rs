@@ -51,6 +51,8 @@ pub(crate) struct Shared {
     /// has a long queue, and repeating all reads would multiply the load.
     pub hedge_turn: tokio::sync::Mutex<()>,
     pub fragment_reads: Mutex<FragmentReadHistory>,
+    /// The fragments that have left a holder which was no longer eligible.
+    pub moved_fragment_count: std::sync::atomic::AtomicU64,
     _tasks: [Task; 3],
 }
 
@@ -83,6 +85,7 @@ impl StorageClient {
             links,
             size_queries: Default::default(),
             hedge_turn: Default::default(),
+            moved_fragment_count: Default::default(),
             fragment_reads: Mutex::default(),
         };
         Self { shared: Arc::new(shared) }

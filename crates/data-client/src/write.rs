@@ -308,6 +308,16 @@ impl<O: FnMut(WriteEvent)> WriteTask<'_, O> {
         }
     }
 
+    /// Encodes a write again, of which no primary has got a request. The new request ID gives its fragments new keys.
+    fn restart_coding(&mut self) {
+        record_coverage("coded write: encoded again");
+        if is_safeguard_enabled(Safeguard::SingleEncoding) {
+            self.write.request_id = self.shared.order.lock().allocate_request_id();
+        }
+        (self.coded_write, self.retry_state) = (None, self.write.create_retry_state());
+        self.start_coding();
+    }
+
     /// Makes all further attempts replicated. They keep the request ID, because a commit may still take effect.
     fn abandon_coding(&mut self) {
         record_coverage("coded write: replicated instead");
@@ -331,6 +341,7 @@ impl<O: FnMut(WriteEvent)> WriteTask<'_, O> {
             match Box::pin(coded_write.collect_receipts()).await {
                 Ok(descriptor) => return Ok(Some(descriptor)),
                 Err(CodingError::Abandoned) => self.abandon_coding(),
+                Err(CodingError::TooWide) => self.restart_coding(),
                 Err(CodingError::Failed(error)) => return Err(error),
             }
         }

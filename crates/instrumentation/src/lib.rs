@@ -15,6 +15,10 @@ pub enum Safeguard {
     ReservationRelease,
     /// The span of a commit's scattered writes releases only the bytes that the storage servers have.
     ExactReservationRelease,
+    /// A write in flight moves each fragment whose holder drains or fails, and stays coded.
+    HolderReplacement,
+    /// Conversions that are not urgent wait while any server's backfill makes progress.
+    BackfillBeforeConversion,
     /// A server refuses a request from an ended session.
     SessionFence,
     /// A coordinator stops the active configuration before it transfers the tail.

@@ -61,6 +61,7 @@ async fn start_server(service: ServiceClient, index: u64) -> Result<Box<dyn List
     let registration = service.call_leader(&request, TIMEOUT).await?;
     let heartbeat = Heartbeat {
         transferred_bytes: 0,
+        load: Default::default(),
         member: registration.map_err(|refusal| format!("{refusal:?}"))?.member,
         revision: Revision(0),
         log_position: 0,

@@ -155,8 +155,10 @@ impl Service {
             // A revision below the sender's makes it offer its map.
             let revision =
                 if offers.is_state_lost(map, Instant::now()) { Revision(0) } else { offers.published_revision };
+            let pool_load =
+                observations.pool_load.record_load(&map.servers, heartbeat.member.server_id, heartbeat.load);
             observations.record_heartbeat(&view.state, heartbeat);
-            HeartbeatResponse { revision, space_policy: observations.space_policy, needs_coded_reports }
+            HeartbeatResponse { revision, space_policy: observations.space_policy, needs_coded_reports, pool_load }
         })?;
         if has_refusal {
             self.failure_suspected.notify_one();

@@ -17,6 +17,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::coded_reports::CodedReports;
 use crate::detector::Detector;
 use crate::offers::MapOffers;
+use crate::pool_load::PoolLoad;
 use crate::service::Service;
 use crate::space_monitor::SpaceMonitor;
 use crate::state::{MapState, Operation};
@@ -34,6 +35,7 @@ pub struct Observations {
     pub detector: Detector,
     pub traffic: Traffic,
     pub space_policy: SpacePolicy,
+    pub pool_load: PoolLoad,
     pub coded_reports: CodedReports,
     /// The servers that are asked to send their coded reports again.
     pub awaited_primaries: BTreeSet<ServerId>,

@@ -26,6 +26,7 @@ mod metrics;
 mod namespace;
 mod offered_revocations;
 mod offers;
+mod pool_load;
 mod progress;
 mod replica;
 #[cfg(test)]

@@ -1,5 +1,7 @@
 //! The settings of coded writes, and the selection of their holders. `docs/coded-writes.md` has the formula.
 
+mod replacement;
+
 use std::collections::BTreeMap;
 use std::time::{Duration, SystemTime};
 

@@ -26,6 +26,7 @@ crate::define_methods! {
     281, Server: RequestInventory => Result<(), PeerRefusal>;
     282, Server: FetchFragment => Result<FetchedFragment, PeerRefusal>;
     283, Server: HasDescriptor => Result<bool, PeerRefusal>;
+    284, Server: AdmitConversion => Result<(), PeerRefusal>;
     290, Server: AdmitFragment => Result<(), PeerRefusal>;
     291, Server: StoreFragment => Result<Receipt, PeerRefusal>;
     380, Server: ReportCodedGroups => LeaderResponse<()>;
@@ -218,6 +219,17 @@ pub struct HasDescriptor {
     pub group: GroupIndex,
     /// The descriptor's version.
     pub version: Version,
+}
+
+/// Returns once a member's disk has idle capacity for a conversion's record, or soon with [`PeerRefusal::Busy`].
+///
+/// It needs feature version 4.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct AdmitConversion {
+    /// The intended receiver.
+    pub server_id: ServerId,
+    /// The record's payload.
+    pub bytes: u64,
 }
 
 /// Like [`ReadFragment`], for a conversion or a rebuild.

@@ -116,6 +116,18 @@ pub struct Heartbeat {
     /// Bytes that the sender has read for other servers, or stored for conversions, since the start of its incarnation.
     #[serde(with = "epochfs_types::since_v4")]
     pub transferred_bytes: u64,
+    /// The sender's own load.
+    #[serde(with = "epochfs_types::since_v4")]
+    pub load: Load,
+}
+
+/// The work of one server or of the pool, to which less urgent work yields. Safety does not depend on it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Load {
+    /// Whether clients keep the disks busy with writes: those of the server, or of a large part of the pool.
+    pub has_client_writes: bool,
+    /// Whether the server, or any of the pool, has a backfill that makes progress or waits only for those writes.
+    pub has_backfill: bool,
 }
 
 /// A period in which a store cannot complete a disk operation or a commit.
@@ -202,6 +214,9 @@ pub struct HeartbeatResponse {
     pub space_policy: SpacePolicy,
     /// Whether the leader lacks a current [`crate::coding::CodedGroupReport`] of a group whose primary is the sender.
     pub needs_coded_reports: bool,
+    /// The load of all active servers.
+    #[serde(with = "epochfs_types::since_v4")]
+    pub pool_load: Load,
 }
 
 /// The leader's conclusions from the space of all servers. Safety does not depend on them.

@@ -18,6 +18,7 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 use crate::admission::{MAX_QUEUE_DELAY, WriteAdmission};
 use crate::group::LockedGroup;
 use crate::node::{CALL_TIMEOUT, HOLD_TIMEOUT, Node, create_backoff};
+use crate::pacer::DiskPermit;
 use crate::peer::{MAX_FAILED_TRANSFER_COUNT, OVERDUE_INTERVAL, Peer};
 use crate::record_content::RecordContent;
 use crate::space::{Reservation, Space};
@@ -254,14 +255,17 @@ impl Replicator {
         let create_response = |is_synced| AppendResponse { is_synced, credit_bytes: self.space.get_credit_bytes() };
         let is_conversion =
             matches!(request.message.record, Some((Record { origin: RecordOrigin::Conversion, .. }, _)));
-        let _client_write = (!is_conversion).then(|| self.node.pacer.start_client_write(request.payload.len() as u64));
-        self.node.metrics.conversion_stored_bytes.inc_by(request.payload.len() as u64 * u64::from(is_conversion));
+        let (pacer, bytes) = (&self.node.pacer, request.payload.len() as u64);
+        let _client_write = (!is_conversion).then(|| pacer.start_client_write(bytes));
+        let disk_permit = (is_conversion && bytes > 0).then(|| pacer.start_conversion_record(bytes));
+        self.node.metrics.conversion_stored_bytes.inc_by(bytes * u64::from(is_conversion));
         let result = async {
             let position = self.accept_record(request.message, request.payload).await?;
             responder.send_progress(&Ok(create_response(false)));
             self.node.groups.store.wait_synced(position).await.map_err(|_| PeerRefusal::StoreUnavailable)
         };
         let result = result.await;
+        disk_permit.filter(|_| result.is_ok()).into_iter().for_each(DiskPermit::finish);
         responder.send(&result.map(|()| create_response(true)));
     }
 

@@ -3,9 +3,10 @@
 //! | Role | Modules |
 //! |---|---|
 //! | Holder | `inventory` |
-//! | Primary | `tracker`, `reports`, `release`, `listing`, `conversion`, `conversion_queue`, `rebuild`, `reconstruction` |
+//! | Primary | `tracker`, `reports`, `release`, `listing`, `conversion`, `conversion_pace`, `conversion_queue`, `rebuild`, `reconstruction` |
 
 pub mod conversion;
+mod conversion_pace;
 mod conversion_queue;
 pub mod inventory;
 pub mod listing;

@@ -40,6 +40,7 @@ impl HeartbeatSender {
             let call = map_service.call_leader(&heartbeat, 2 * HEARTBEAT_INTERVAL);
             if let Ok(Ok(response)) = timeout(8 * HEARTBEAT_INTERVAL, call).await {
                 self.space.set_policy(response.space_policy);
+                self.node.pacer.set_pool_load(response.pool_load);
                 if response.revision < heartbeat.revision {
                     self.node.outdated_leader_found.notify_one();
                 }
@@ -103,6 +104,7 @@ impl HeartbeatSender {
             },
             unreachable_peers,
             written_bytes: self.node.pacer.get_written_bytes(),
+            load: self.node.pacer.get_own_load(),
             peer_latencies,
             stall,
             saved_revision: Some(self.node.map_saver.get_saved_revision()),

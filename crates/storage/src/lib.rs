@@ -29,6 +29,7 @@ mod fence;
 mod group;
 mod heartbeat;
 mod holder;
+mod load_tracker;
 mod map_file;
 mod map_follower;
 mod map_offer;

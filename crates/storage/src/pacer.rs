@@ -10,18 +10,19 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use epochfs_map::MigrationSettings;
+use epochfs_protocol::map::Load;
 use epochfs_protocol::peer::FetchPurpose;
+use epochfs_runtime::spawn;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::fair_queue::Origin;
+use crate::load_tracker::LoadTracker;
 use crate::window::{Window, WindowPermit};
 
-/// Unsynced bytes of client writes that make the server busy. A log file does not.
-const BUSY_WRITE_BYTES: u64 = 256 * 1024;
-/// Time for which the server still counts as busy after that, which bridges the gaps within a checkpoint.
-const BUSY_INTERVAL: Duration = Duration::from_millis(50);
+/// Time for which a member counts a conversion's record that it has admitted, and that is on its way.
+const ADMISSION_LIFETIME: Duration = Duration::from_millis(5);
 /// Time after a client's read during which backfill expects more of them.
 const READ_INTERVAL: Duration = Duration::from_secs(2);
 /// Delay that backfill may add to the disk's queue, with and without recent reads.
@@ -75,10 +76,9 @@ enum Admission {
 
 #[derive(Default)]
 struct State {
-    unsynced_write_bytes: u64,
+    load: LoadTracker,
     /// Bytes of all client writes that have ended.
     written_bytes: u64,
-    busy_end_time: Option<Instant>,
     last_read_time: Option<Instant>,
     /// Client bytes against which backfill has not yet claimed its share.
     credit_bytes: i64,
@@ -90,7 +90,7 @@ struct State {
 
 impl State {
     fn is_busy(&self, now: Instant) -> bool {
-        self.unsynced_write_bytes >= BUSY_WRITE_BYTES || self.busy_end_time.is_some_and(|time| now < time)
+        self.load.is_busy(now)
     }
 
     fn add_credit(&mut self, bytes: u64) {
@@ -162,6 +162,8 @@ pub struct Pacer {
     /// By [`Activity`].
     write_windows: [Window; 2],
     read_window: Window,
+    /// The records of other primaries' conversions.
+    member_window: Window,
 }
 
 /// A client's write, until it is synced.
@@ -173,10 +175,7 @@ pub struct ClientWrite<'a> {
 impl Drop for ClientWrite<'_> {
     fn drop(&mut self) {
         let state = &mut *self.pacer.state.lock();
-        if state.unsynced_write_bytes >= BUSY_WRITE_BYTES {
-            state.busy_end_time = Some(Instant::now() + BUSY_INTERVAL);
-        }
-        state.unsynced_write_bytes -= self.bytes;
+        state.load.finish_write(self.bytes, Instant::now());
         state.written_bytes += self.bytes;
     }
 }
@@ -203,18 +202,28 @@ impl Pacer {
         let buffer_budget = Arc::new(Semaphore::new(buffer_bytes));
         let write_windows = [2, 1].map(|min_count| Window::new(min_count, Duration::MAX));
         let read_window = Window::new(1, Duration::MAX);
-        Self { state: Mutex::default(), buffer_budget, buffer_bytes, write_windows, read_window }
+        let member_window = Window::new(2, Duration::MAX);
+        Self { state: Mutex::default(), buffer_budget, buffer_bytes, write_windows, read_window, member_window }
     }
 
     pub fn start_client_write(&self, bytes: u64) -> ClientWrite<'_> {
         let state = &mut *self.state.lock();
-        state.unsynced_write_bytes += bytes;
+        state.load.start_write(bytes);
         state.add_credit(bytes);
         ClientWrite { pacer: self, bytes }
     }
 
     pub fn get_written_bytes(&self) -> u64 {
         self.state.lock().written_bytes
+    }
+
+    pub fn get_own_load(&self) -> Load {
+        let state = &mut *self.state.lock();
+        state.load.sample_own_load(state.progress[Activity::Backfill as usize].is_some(), Instant::now())
+    }
+
+    pub fn set_pool_load(&self, load: Load) {
+        self.state.lock().load.set_pool_load(load, Instant::now());
     }
 
     pub fn record_client_read(&self, bytes: u64) {
@@ -230,7 +239,11 @@ impl Pacer {
     }
 
     pub fn record_fetched_bytes(&self, activity: Activity, bytes: u64) {
-        if let Some((_, fetched_bytes)) = &mut self.state.lock().progress[activity as usize] {
+        let state = &mut *self.state.lock();
+        if matches!(activity, Activity::Backfill) {
+            state.load.record_backfill_progress(Instant::now());
+        }
+        if let Some((_, fetched_bytes)) = &mut state.progress[activity as usize] {
             *fetched_bytes += bytes;
         }
     }
@@ -252,9 +265,14 @@ impl Pacer {
         self.state.lock().get_share_divisor(fetch, settings, Instant::now())
     }
 
-    /// Returns whether clients write to this server, or backfill has a fetch in flight.
+    /// Returns whether clients write to this server, or a backfill is running on any server.
+    ///
+    /// A drain needs that backfill anyway, and coded data that is deleted meanwhile needs no conversion.
     pub fn has_writes_or_backfill(&self) -> bool {
-        self.state.lock().is_busy(Instant::now()) || self.buffer_budget.available_permits() < self.buffer_bytes
+        let (state, now) = (self.state.lock(), Instant::now());
+        state.is_busy(now)
+            || state.load.has_pool_backfill(now)
+            || self.buffer_budget.available_permits() < self.buffer_bytes
     }
 
     /// Returns whether `fetch` may start now. If not, it first waits until that may have changed.
@@ -289,6 +307,27 @@ impl Pacer {
         }
     }
 
+    /// Waits until another primary may send a record of `bytes` for a conversion that is not urgent.
+    ///
+    /// The primary keeps no permit, because it also waits for another member, and such waits could form a cycle.
+    pub async fn admit_conversion_record(&self, bytes: u64) {
+        let permit = loop {
+            self.wait_until_idle().await;
+            if let Some(disk_permit) = self.enter_window(&self.member_window, bytes).await {
+                break disk_permit.permit;
+            }
+        };
+        spawn(async move {
+            sleep(ADMISSION_LIFETIME).await;
+            drop(permit);
+        });
+    }
+
+    /// Counts a record of another primary's conversion until it is synced.
+    pub fn start_conversion_record(&self, bytes: u64) -> DiskPermit<'_> {
+        DiskPermit { pacer: self, permit: Some(self.member_window.force_permit(bytes)) }
+    }
+
     /// Waits until this server may use its disk for `bytes` of another server's work. `None` if that is not paced.
     pub async fn wait_for_peer_permit(&self, bytes: u64, purpose: FetchPurpose) -> Option<DiskPermit<'_>> {
         let share_divisor = match purpose {
@@ -320,6 +359,7 @@ impl Pacer {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::load_tracker::{BUSY_INTERVAL, BUSY_WRITE_BYTES};
 
     const MIGRATION: Fetch =
         Fetch { activity: Activity::Backfill, priority: Priority::Migration, bytes: 100, remaining_bytes: 1000 };
@@ -327,11 +367,8 @@ mod tests {
     /// Returns the fetches that compete while clients write 2,000 bytes, `elapsed_time` after the backfill started.
     fn count_competing_fetches(priority: Priority, elapsed_time: Duration) -> usize {
         let start_time = Instant::now();
-        let mut state = State {
-            unsynced_write_bytes: BUSY_WRITE_BYTES,
-            progress: [Some((start_time, 0)), None],
-            ..State::default()
-        };
+        let mut state = State { progress: [Some((start_time, 0)), None], ..State::default() };
+        state.load.start_write(BUSY_WRITE_BYTES);
         state.add_credit(2000);
         let (fetch, settings) = (Fetch { priority, ..MIGRATION }, MigrationSettings::default());
         let admissions = (0..100).map(|_| state.admit_fetch(&fetch, &settings, start_time + elapsed_time));

@@ -204,6 +204,7 @@ impl Server {
         routes.add_method(&self.space, Space::handle_withhold_space);
         routes.add_method(&self.space, Space::handle_release_space);
         routes.add_method(&self.space, Space::handle_has_descriptor);
+        routes.add_method(&self.node, Node::handle_admit_conversion);
         routes.add_method(&self.node, Node::handle_ping);
         routes.add_method(&self.map_updater, MapUpdater::handle_get_map_delta);
         routes.add_method(&self.map_updater, MapUpdater::handle_get_namespace_record);

@@ -129,6 +129,15 @@ impl Window {
             return None;
         }
         state.queue.admit_next_waiter();
+        Some(self.add_operation(state, bytes))
+    }
+
+    /// Counts an operation that cannot wait, even if the window is full.
+    pub fn force_permit(&self, bytes: u64) -> WindowPermit {
+        self.add_operation(&mut self.state.lock(), bytes)
+    }
+
+    fn add_operation(&self, state: &mut State, bytes: u64) -> WindowPermit {
         let start_time = Instant::now();
         if state.operations.is_empty() && state.last_end_time.is_some_and(|time| start_time - time > RESTART_TIME) {
             state.size_bytes = 0.0;
@@ -136,7 +145,7 @@ impl Window {
         let (number, queued_bytes) = (state.start_count, state.used_bytes + bytes);
         (state.used_bytes, state.start_count) = (queued_bytes, number + 1);
         state.operations.insert(number, Operation { bytes, queued_bytes, start_time });
-        Some(WindowPermit { state: self.state.clone(), number })
+        WindowPermit { state: self.state.clone(), number }
     }
 
     pub fn get_virtual_time(&self) -> u64 {

@@ -1,6 +1,7 @@
 //! The fragments of one coded write: their puts, the renewal of their receipts, and the choice of a spare.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::{Duration, SystemTime};
 
 use epochfs_codec::{EncodedFragment, encode_write};
@@ -31,6 +32,8 @@ const FALLBACK_LAG_FACTOR: u32 = 4;
 pub(super) enum CodingError {
     /// The write must be replicated, with the same request ID.
     Abandoned,
+    /// The map has too few failure domains for the write's width, and the primary has got no descriptor of it.
+    TooWide,
     /// The write has failed.
     Failed(DataError),
 }
@@ -51,11 +54,14 @@ pub(super) struct CodedWrite {
     /// It has no receipts.
     descriptor: Descriptor,
     fragments: Arc<[EncodedFragment]>,
+    /// The map from which the first holders were selected.
+    initial_map: Arc<RoutingMap>,
     holder_ids: Vec<ServerId>,
     states: Vec<PutState>,
     /// The epoch of the group's configuration, below which the primary refuses receipts.
     route_epoch: Epoch,
     has_used_spare: bool,
+    has_issued_descriptor: bool,
     refusal_count: u32,
 }
 
@@ -67,7 +73,8 @@ impl CodedWrite {
         max_width: usize,
     ) -> Option<Self> {
         let (layout, data_id) = (target.layout, target.layout.data_id);
-        let mut holder_ids = client.shared.routing.get_map().placement.select_holders(&layout, offset)?;
+        let initial_map = client.shared.routing.get_map();
+        let mut holder_ids = initial_map.placement.select_holders(&layout, offset)?;
         holder_ids.truncate(max_width);
         let (ranges, fragments) = encode_write(data.get_ranges(), data.get_chunks(), holder_ids.len());
         let (fragments, receipts, commit_time) = (fragments.into(), Vec::new(), SystemTime::UNIX_EPOCH);
@@ -78,9 +85,11 @@ impl CodedWrite {
             descriptor: Descriptor { group, data_id, session_id, request_id, ranges, receipts, commit_time },
             fragments,
             states: holder_ids.iter().map(|_| PutState::Unsent).collect(),
+            initial_map,
             holder_ids,
             route_epoch: Epoch(0),
             has_used_spare: false,
+            has_issued_descriptor: false,
             refusal_count: 0,
         })
     }
@@ -142,7 +151,8 @@ impl CodedWrite {
         (0..self.states.len()).filter(|index| matches!(self.states[*index], PutState::Running(_)))
     }
 
-    fn build_descriptor(&self) -> Descriptor {
+    fn build_descriptor(&mut self) -> Descriptor {
+        self.has_issued_descriptor = true;
         let get_receipt = |state: &PutState| match state {
             PutState::Stored(receipt) => *receipt,
             _ => unreachable!("every put has finished"),
@@ -156,7 +166,7 @@ impl CodedWrite {
         for index in 0..self.states.len() {
             if !map.placement.is_eligible(self.holder_ids[index]) {
                 record_coverage("coded write: holder became ineligible");
-                self.replace_holder(index)?;
+                self.replace_ineligible_holder(map, index)?;
             }
             match self.states[index] {
                 PutState::Stored(receipt) => self.record_receipt(index, receipt),
@@ -226,13 +236,44 @@ impl CodedWrite {
     }
 
     fn replace_holder(&mut self, index: usize) -> Result<(), CodingError> {
-        self.holder_ids[index] = self.find_spare(index).ok_or(CodingError::Abandoned)?;
+        let map = self.client.shared.routing.get_map();
+        // A refusal can bring the map in which its holder is no longer eligible.
+        if !map.placement.is_eligible(self.holder_ids[index]) && is_safeguard_enabled(Safeguard::HolderReplacement) {
+            return self.replace_ineligible_holder(&map, index);
+        }
+        let spare_id = self.find_spare(index).ok_or(CodingError::Abandoned)?;
         self.has_used_spare = true;
+        self.move_fragment(index, spare_id);
+        Ok(())
+    }
+
+    /// A write can move any number of fragments this way, because each move needs a change of the map.
+    fn replace_ineligible_holder(&mut self, map: &RoutingMap, index: usize) -> Result<(), CodingError> {
+        if !is_safeguard_enabled(Safeguard::HolderReplacement) {
+            return self.replace_holder(index);
+        }
+        let move_count = self.client.shared.moved_fragment_count.fetch_add(1, Ordering::Relaxed);
+        // Consecutive sessions start far apart.
+        let sequence = (self.descriptor.session_id.0 << 20).wrapping_add(move_count);
+        let Some(holder_id) = map.placement.select_replacement(&self.initial_map.placement, &self.holder_ids, sequence)
+        else {
+            let is_narrower = map.placement.get_width().is_some_and(|width| width < self.get_width());
+            return Err(if is_narrower && !self.has_issued_descriptor {
+                CodingError::TooWide
+            } else {
+                CodingError::Abandoned
+            });
+        };
+        self.move_fragment(index, holder_id);
+        Ok(())
+    }
+
+    fn move_fragment(&mut self, index: usize, holder_id: ServerId) {
+        self.holder_ids[index] = holder_id;
         if let PutState::Running(handle) = std::mem::replace(&mut self.states[index], PutState::Unsent) {
             handle.abort();
         }
         record_coverage("coded write: spare used");
         self.client.update_statistics(|statistics| statistics.spare_put_count += 1);
-        Ok(())
     }
 }

@@ -1,7 +1,7 @@
 use std::collections::BTreeSet;
 
 use epochfs_data_client::Writer;
-use epochfs_map::RoutingDelta;
+use epochfs_map::{HolderPlacement, RoutingDelta};
 use epochfs_protocol::coding::PutFragment;
 use epochfs_protocol::storage::{Refusal, Write, WriteContent, WriteStage};
 use epochfs_types::{Epoch, Receipt, ServerId, SessionId};
@@ -178,4 +178,31 @@ async fn lost_commit_is_repeated_with_renewed_receipts() {
     assert!(get_receipts(&commit).iter().all(|receipt| receipt.epoch == Epoch(2)));
     save_write(commit, events).await;
     assert_eq!(servers.client.get_statistics().coded_bytes, TEXT.len() as u64);
+}
+
+#[tokio::test]
+async fn write_in_flight_stays_coded_while_its_holders_drain() {
+    for (drained_count, expected_width) in [(2, WIDTH), (3, WIDTH - 1)] {
+        let (mut servers, events) = start_coded_write().await;
+        let mut puts = receive_puts(&mut servers).await;
+        let drained_indexes = Vec::from_iter(puts[..drained_count].iter().map(|put| put.server_index));
+        let names = Vec::from_iter((0..WIDTH as u32 + 2).map(|index| index.to_string()));
+        let holders = (0..).zip(&names).filter(|(index, _)| !drained_indexes.contains(index));
+        let placement = HolderPlacement::new(holders.map(|(index, name)| (ServerId(index), name.as_str(), 1))).0;
+        servers.replace_routing(|delta| RoutingDelta { epoch: Epoch(2), placement, ..delta });
+        puts.remove(0).responder.send(&Err(Refusal::StaleEpoch { server_epoch: Epoch(2), delta: None }));
+        puts.into_iter().for_each(send_receipt);
+        let commit = loop {
+            tokio::select! {
+                put = receive_next(&mut servers.puts) => send_receipt(put),
+                commit = receive_next(&mut servers.writes) => break commit,
+            }
+        };
+        let holder_indexes = BTreeSet::from_iter(get_receipts(&commit).iter().map(|receipt| receipt.server_id.0));
+        assert_eq!(holder_indexes.len(), expected_width);
+        assert!(drained_indexes.iter().all(|index| !holder_indexes.contains(index)));
+        // The fragments of another width need other keys.
+        assert_eq!(commit.request.message.request_id.0, if expected_width == WIDTH { 1 } else { 2 });
+        save_write(commit, events).await;
+    }
 }

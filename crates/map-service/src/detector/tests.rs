@@ -73,6 +73,7 @@ impl Leader {
         };
         let get_latency = |peer| if faults.slow.contains(&peer) || faults.slow.contains(&index) { 400 } else { 30 };
         self.detector.record_heartbeat(Heartbeat {
+            load: Default::default(),
             member: self.cluster.get_member(index),
             revision: Revision(0),
             transferred_bytes: 0,

@@ -7,6 +7,7 @@ pub(super) mod conversions;
 pub(super) mod health;
 pub(super) mod reads;
 pub(super) mod rebuilds;
+pub(super) mod replacements;
 pub(super) mod restores;
 mod scripted_write;
 pub(super) mod writes;

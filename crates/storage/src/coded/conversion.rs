@@ -4,15 +4,16 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
-use epochfs_map::MigrationSettings;
+use epochfs_map::{Configuration, MigrationSettings};
 use epochfs_protocol::coding::HasDescriptor;
 use epochfs_protocol::peer::{FetchPurpose, HoldPurpose};
 use epochfs_replication::{Assessment, Assignment, CodedIndex, ConversionReason, DueConversion, Phase};
 use epochfs_runtime::{Safeguard, is_safeguard_enabled, record_coverage, spawn};
 use epochfs_types::{Descriptor, FeatureVersion, GroupIndex, MAX_EXTENT_BYTES, REPLICA_COUNT, Version};
 use parking_lot::Mutex;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
+use super::conversion_pace::RecordSize;
 use super::conversion_queue::ConversionQueue;
 use super::get_conditions;
 use super::reconstruction::{DecodedRanges, HolderSource, Interruption};
@@ -21,13 +22,12 @@ use crate::deletion::Deleter;
 use crate::holder::Holder;
 use crate::node::{CALL_TIMEOUT, HOLD_TIMEOUT, Node};
 use crate::pacer::{Activity, Fetch, POLL_INTERVAL, Priority};
+use crate::peer::Peer;
 use crate::space::{Reservation, reserve_peer_space};
 use crate::transfer::Fetcher;
 use crate::transfer_source::TransferSource;
 
 const MAX_CONCURRENT_CONVERSIONS: usize = 8;
-/// Limit on the span of one record. A checkpoint that starts finds about three of them in each disk's queue.
-const MAX_RECORD_BYTES: u64 = 1 << 20;
 
 /// The conversion or rebuild of one extent, in one phase of its group.
 pub(super) struct Job {
@@ -47,6 +47,7 @@ pub struct Converter {
     pub(super) holder: Arc<Holder>,
     queue: Mutex<ConversionQueue>,
     max_running_count: usize,
+    record_size: RecordSize,
 }
 
 impl Converter {
@@ -67,6 +68,7 @@ impl Converter {
             transfer_source: transfer_source.clone(),
             holder: holder.clone(),
             queue: Mutex::default(),
+            record_size: RecordSize::default(),
             // Each has the fragments and the payload in memory.
             max_running_count: (budget_bytes / (2 * MAX_EXTENT_BYTES as usize)).clamp(1, MAX_CONCURRENT_CONVERSIONS),
         })
@@ -144,7 +146,7 @@ impl Converter {
             result = fetch => result?,
             () = self.wait_for_outdated_fetch(job, purpose) => return Err(Interruption::Cancelled),
         };
-        let records = decoded.split_into_records(MAX_RECORD_BYTES);
+        let records = decoded.split_into_records(self.record_size.get_bytes(purpose));
         if records.is_empty() && assessment.is_discarded {
             let mut locked = self.node.groups.lock_in_phase(job.group, job.phase).ok_or(Interruption::Cancelled)?;
             locked.record_unreadable_extent(version);
@@ -255,16 +257,25 @@ impl Converter {
     }
 
     async fn save_record(&self, job: &Job, decoded: &DecodedRanges, ranges: &[Range<u64>]) -> Result<(), Interruption> {
-        let (fetch, disk_permit) = loop {
+        let (node, pacer) = (&self.node, &self.node.pacer);
+        let (fetch, disk_permit, is_urgent) = loop {
             let (fetch, settings) = self.describe_work(job, sum_lengths(ranges))?;
-            if let Some(disk_permit) = self.node.pacer.request_write_permit(&fetch, &settings).await {
-                break (fetch, disk_permit);
+            let is_urgent = pacer.is_urgent(&fetch, &settings);
+            if let Some(disk_permit) = pacer.request_write_permit(&fetch, &settings).await
+                && (is_urgent
+                    || node.request_conversion_admission(&self.get_members(job)?.1, sum_lengths(ranges)).await)
+            {
+                break (fetch, disk_permit, is_urgent);
             }
         };
+        let (start_time, client_bytes) = (Instant::now(), pacer.get_written_bytes());
         let reservations = self.reserve_member_space(job, sum_lengths(ranges)).await?;
         let Some((replication, bytes)) = self.order_record(job, decoded, ranges, reservations)? else { return Ok(()) };
         self.replicator.finish_replication(replication, || ()).await.map_err(|_| Interruption::Cancelled)?;
         disk_permit.finish();
+        if !is_urgent && pacer.get_written_bytes() - client_bytes < bytes {
+            self.record_size.record_latency(bytes, start_time.elapsed());
+        }
         self.node.pacer.record_fetched_bytes(Activity::Conversion, fetch.bytes);
         self.node.metrics.converted_bytes.inc_by(bytes);
         if fetch.priority != Priority::Idle {
@@ -273,15 +284,21 @@ impl Converter {
         Ok(())
     }
 
+    /// Returns the configuration of the job's group, and its other members.
+    fn get_members(&self, job: &Job) -> Result<(Configuration, [Arc<Peer>; 2]), Interruption> {
+        let active =
+            self.node.groups.lock(job.group).get_primary_configuration().cloned().ok_or(Interruption::Cancelled)?;
+        let peers = self.node.peers.get_other_members(&active).ok_or(Interruption::Cancelled)?;
+        Ok((active, peers))
+    }
+
     /// Reserves `bytes` on the other members that may lack the descriptor, which has reserved them on the rest.
     pub(super) async fn reserve_member_space(
         &self,
         job: &Job,
         bytes: u64,
     ) -> Result<[Option<Reservation>; 2], Interruption> {
-        let active =
-            self.node.groups.lock(job.group).get_primary_configuration().cloned().ok_or(Interruption::Cancelled)?;
-        let peers = self.node.peers.get_other_members(&active).ok_or(Interruption::Cancelled)?;
+        let (active, peers) = self.get_members(job)?;
         let mut needs_space = [1, 2].map(|index| !active.is_complete[index] && job.version <= active.base_version);
         let purpose = match self.assess_job(job)?.reason {
             Some(ConversionReason::NoRedundancy | ConversionReason::BlockedWrite) => HoldPurpose::UrgentConversion,
