@@ -76,7 +76,7 @@ impl StorageClient {
         let (task_routing, task_endpoint) = (routing.clone(), endpoint.clone());
         let refresh_task = spawn_owned(async move { task_routing.run_refresh(task_endpoint, map_addresses).await });
         let links = Arc::new(LinkMonitor::new(endpoint.clone(), routing.clone()));
-        let lanes = Arc::new(LaneMonitor::new(endpoint.clone(), routing.clone(), links.clone()));
+        let lanes = Arc::new(LaneMonitor::new(routing.clone(), links.clone()));
         let shared = Shared {
             _tasks: [refresh_task, spawn_owned(links.clone().run_checks()), spawn_owned(lanes.clone().run_checks())],
             endpoint,
@@ -190,7 +190,10 @@ impl StorageClient {
         let reply = timeout(reply_timeout, call.receive_reply()).await.unwrap_or(Err(TransportError::TimedOut));
         let Reply { response, payload } = reply.map_err(Failure::Transport)?;
         let refusal = match response {
-            Ok(response) => return Ok(Reply { response, payload }),
+            Ok(response) => {
+                self.shared.routing.has_recent_reply.store(true, Ordering::Relaxed);
+                return Ok(Reply { response, payload });
+            }
             Err(refusal) => refusal,
         };
         tracing::debug!(method_id = M::ID, %refusal, "a storage server refused a request");

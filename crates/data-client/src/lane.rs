@@ -1,6 +1,7 @@
 //! The unanswered requests of one lane, and the decisions that move them off a slow connection.
 //!
-//! A client cannot tell a collapsed connection from a busy server, so it acts in steps:
+//! A server reports the requests that wait in its queue. Without a report, it can still be short of processor time, so
+//! the client acts in steps:
 //!
 //! 1. It *retires* the connection: requests that were not sent yet, and later ones, use a new one. Nothing is repeated.
 //! 2. While the new connection is idle, one request of the old one is repeated on it as a *trial*. The first reply counts.
@@ -105,7 +106,12 @@ impl Lane {
 
     /// Returns whether the lane may need a retirement or a repetition.
     pub fn needs_checks(&self) -> bool {
-        self.backlog_bytes >= MIN_BACKLOG_BYTES || self.requests.range(..self.repeated_indexes.start).next().is_some()
+        self.backlog_bytes >= MIN_BACKLOG_BYTES || self.has_retired_request()
+    }
+
+    /// Returns whether a request waits on a retired connection, and is not being repeated.
+    pub fn has_retired_request(&self) -> bool {
+        self.requests.range(..self.repeated_indexes.start).next().is_some()
     }
 
     /// Returns the index of the new request.
@@ -166,8 +172,8 @@ impl Lane {
 
     /// Marks all requests of the retired connections for repetition if they were overtaken. Returns whether it did.
     pub fn repeat_overtaken_requests(&mut self, now: Instant) -> bool {
-        let is_overtaken = self.overtaking_time.is_some_and(|time| now >= time + OVERTAKING_GRACE_TIME)
-            && self.requests.range(..self.repeated_indexes.start).next().is_some();
+        let is_overtaken =
+            self.overtaking_time.is_some_and(|time| now >= time + OVERTAKING_GRACE_TIME) && self.has_retired_request();
         if is_overtaken {
             self.repeated_indexes.start = 0;
         }

@@ -12,12 +12,12 @@ use std::time::Duration;
 use epochfs_protocol::relay::Relayable;
 use epochfs_protocol::storage::Refusal;
 use epochfs_runtime::record_coverage;
-use epochfs_transport::{Endpoint, Payload};
+use epochfs_transport::Payload;
 use epochfs_types::ServerId;
 use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::StorageClient;
 use crate::client::{Destination, REPLY_TIMEOUT};
@@ -28,13 +28,18 @@ use crate::link_monitor::LinkMonitor;
 use crate::load::{LaneKind, LaneReservation, ServerLoad};
 use crate::routing::Routing;
 
-const CHECK_INTERVAL: Duration = Duration::from_millis(20);
+const CHECK_INTERVAL: Duration = Duration::from_millis(100);
+/// The interval while requests wait on a retired connection.
+const TRIAL_CHECK_INTERVAL: Duration = Duration::from_millis(20);
+/// A check that runs later than this retires nothing, because the tasks that read the replies are late too.
+const MAX_CHECK_DELAY: Duration = Duration::from_millis(50);
 /// A connection is retired if the median of the other lanes of its kind is this many times as fast.
 const MAX_RATE_RATIO: u64 = 3;
 /// Lanes without a request for this long do not count toward the median.
 const USAGE_MEMORY: Duration = Duration::from_secs(10);
-/// A client retires at most one connection of each kind in this time.
+/// A client retires at most one connection of each kind in a time that doubles between these, until that has helped.
 const MIN_RETIREMENT_INTERVAL: Duration = Duration::from_millis(200);
+const MAX_RETIREMENT_INTERVAL: Duration = Duration::from_millis(3200);
 /// Trials may repeat one in this many of the payload bytes that were answered.
 const TRIAL_CREDIT_DIVISOR: u64 = 64;
 const MAX_TRIAL_CREDIT_BYTES: u64 = 1 << 20;
@@ -45,7 +50,6 @@ const SLOW_READ_TIME: Duration = Duration::from_secs(2);
 
 /// The lanes of one client.
 pub(crate) struct LaneMonitor {
-    endpoint: Endpoint,
     routing: Arc<Routing>,
     links: Arc<LinkMonitor>,
     loads: Mutex<BTreeMap<ServerId, Arc<ServerLoad>>>,
@@ -80,9 +84,9 @@ impl TrialCredit {
 }
 
 impl LaneMonitor {
-    pub fn new(endpoint: Endpoint, routing: Arc<Routing>, links: Arc<LinkMonitor>) -> Self {
+    pub fn new(routing: Arc<Routing>, links: Arc<LinkMonitor>) -> Self {
         let (loads, backlog_grew, answered_bytes, last_read_retirement_time) = Default::default();
-        Self { endpoint, routing, links, loads, backlog_grew, answered_bytes, last_read_retirement_time }
+        Self { routing, links, loads, backlog_grew, answered_bytes, last_read_retirement_time }
     }
 
     pub fn get_load(&self, server_id: ServerId) -> Arc<ServerLoad> {
@@ -90,25 +94,33 @@ impl LaneMonitor {
     }
 
     pub async fn run_checks(self: Arc<Self>) {
-        let mut kinds = [LaneKind::Write, LaneKind::Put].map(|kind| (kind, Instant::now()));
+        let mut kinds = [LaneKind::Write, LaneKind::Put].map(|kind| (kind, Instant::now(), MIN_RETIREMENT_INTERVAL));
         let mut credit = TrialCredit::FULL;
         loop {
             let mut loads = Vec::from_iter(self.loads.lock().clone());
             if !loads.iter().any(|(_, load)| load.needs_checks()) {
                 self.backlog_grew.notified().await;
             }
-            sleep(CHECK_INTERVAL).await;
+            let has_retired_request = loads.iter().any(|(_, load)| load.has_retired_request());
+            let check_time = Instant::now() + if has_retired_request { TRIAL_CHECK_INTERVAL } else { CHECK_INTERVAL };
+            sleep_until(check_time).await;
+            let is_client_busy = check_time.elapsed() > MAX_CHECK_DELAY;
             // A relay's connection carries the requests for several servers.
             loads.retain(|(server_id, _)| self.links.get_link(*server_id).get_relay_id().is_none());
             credit.add_bytes(self.answered_bytes.swap(0, Relaxed), &loads);
             let now = Instant::now();
-            for (kind, next_retirement_time) in &mut kinds {
-                repeat_requests(&loads, *kind, &mut credit, now);
-                if let Some((server_id, lane)) =
-                    find_slow_lane(&loads, *kind, now).filter(|_| now >= *next_retirement_time)
+            for (kind, next_retirement_time, interval) in &mut kinds {
+                let has_helped = has_retired_request && repeat_requests(&loads, *kind, &mut credit, now);
+                if has_helped || now >= *next_retirement_time + MAX_RETIREMENT_INTERVAL {
+                    *interval = MIN_RETIREMENT_INTERVAL;
+                }
+                if !is_client_busy
+                    && let Some((server_id, lane)) = self.find_slow_lane(&loads, *kind, now)
+                    && now >= *next_retirement_time
                 {
                     self.retire_connection(server_id, lane, now);
-                    *next_retirement_time = now + MIN_RETIREMENT_INTERVAL;
+                    *next_retirement_time = now + *interval;
+                    *interval = MAX_RETIREMENT_INTERVAL.min(2 * *interval);
                 }
             }
         }
@@ -123,6 +135,7 @@ impl LaneMonitor {
             let (mut last_time, now) = (self.last_read_retirement_time.lock(), Instant::now());
             if last_time.is_none_or(|time| now >= time + SLOW_READ_TIME)
                 && reservation.is_in_current_backlog()
+                && !self.routing.is_lane_queued(server_id, reservation.lane)
                 && self.links.get_link(server_id).get_relay_id().is_none()
             {
                 self.retire_connection(server_id, reservation.lane, now);
@@ -131,23 +144,43 @@ impl LaneMonitor {
         }
     }
 
+    /// Returns the slowest lane that may be retired, if it is far slower than the others of `kind` without a queue.
+    fn find_slow_lane(&self, loads: &Loads, kind: LaneKind, now: Instant) -> Option<(ServerId, u8)> {
+        let sample_lane =
+            |lane: &mut Lane| lane.was_used(USAGE_MEMORY, now).then(|| (lane.sample_rate(now), lane.may_retire(now)));
+        let mut samples = Vec::new();
+        for (server_id, load) in loads {
+            let create_sample = |lane| Some((load.update_lane(lane, sample_lane)?, *server_id, lane));
+            samples.extend(kind.get_lanes().filter_map(create_sample));
+        }
+        samples.sort_unstable();
+        let index = samples.iter().position(|&((rate, may_retire), server_id, lane)| {
+            may_retire && (rate == u64::MAX || !self.routing.is_lane_queued(server_id, lane))
+        })?;
+        let ((rate, _), server_id, lane) = samples.remove(index);
+        let median_rate = samples.get(samples.len() / 2).map_or(u64::MAX, |((rate, _), ..)| *rate);
+        (rate < median_rate / MAX_RATE_RATIO).then_some((server_id, lane))
+    }
+
     fn retire_connection(&self, server_id: ServerId, lane: u8, now: Instant) {
         record_coverage("lane: connection retired");
         tracing::debug!(%server_id, lane, "replacing a slow connection");
         self.routing.statistics.lock().replaced_connection_count += 1;
-        let address = self.routing.get_map().servers.get(&server_id).map(|server| server.address.clone());
+        let channel = self.routing.find_channel(server_id, lane);
         self.get_load(server_id).update_lane(lane, |state| {
-            address.iter().for_each(|address| self.endpoint.get_channel(address, lane).retire_connection());
+            channel.inspect(|channel| channel.retire_connection());
             state.retire_connection(now);
         });
     }
 }
 
-fn repeat_requests(loads: &Loads, kind: LaneKind, credit: &mut TrialCredit, now: Instant) {
+/// Returns whether a retired connection was overtaken.
+fn repeat_requests(loads: &Loads, kind: LaneKind, credit: &mut TrialCredit, now: Instant) -> bool {
+    let mut is_overtaken = false;
     let mut update_lane = |lane: &mut Lane| {
         if lane.repeat_overtaken_requests(now) {
             record_coverage("lane: connection overtaken");
-            *credit = TrialCredit::FULL;
+            (*credit, is_overtaken) = (TrialCredit::FULL, true);
         } else {
             credit.spend_bytes(lane.start_trial(credit.earned_bytes + credit.stalled_bytes));
         }
@@ -155,21 +188,7 @@ fn repeat_requests(loads: &Loads, kind: LaneKind, credit: &mut TrialCredit, now:
     for (_, load) in loads {
         kind.get_lanes().for_each(|lane| load.update_lane(lane, &mut update_lane));
     }
-}
-
-/// Returns the slowest lane that may be retired, if it is far slower than the others of `kind`.
-fn find_slow_lane(loads: &Loads, kind: LaneKind, now: Instant) -> Option<(ServerId, u8)> {
-    let sample_lane =
-        |lane: &mut Lane| lane.was_used(USAGE_MEMORY, now).then(|| (lane.sample_rate(now), lane.may_retire(now)));
-    let mut samples = Vec::new();
-    for (server_id, load) in loads {
-        samples
-            .extend(kind.get_lanes().filter_map(|lane| Some((load.update_lane(lane, sample_lane)?, *server_id, lane))));
-    }
-    samples.sort_unstable();
-    let ((rate, _), server_id, lane) = samples.remove(samples.iter().position(|((_, may_retire), ..)| *may_retire)?);
-    let median_rate = samples.get(samples.len() / 2).map_or(u64::MAX, |((rate, _), ..)| *rate);
-    (rate < median_rate / MAX_RATE_RATIO).then_some((server_id, lane))
+    is_overtaken
 }
 
 impl StorageClient {

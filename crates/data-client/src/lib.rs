@@ -17,6 +17,8 @@ mod lane_monitor;
 mod link;
 mod link_monitor;
 mod load;
+mod payload_window;
+mod queue_reports;
 mod read;
 mod routing;
 mod statistics;

@@ -44,6 +44,8 @@ struct LinkState {
     /// The time since which requests have waited without any reply.
     silence_start_time: Option<Instant>,
     last_check_end_time: Instant,
+    /// Until this time, a queue explains the silence.
+    queue_deadline: Instant,
     /// While a check runs: whether the server has replied directly since its start.
     check: Option<bool>,
 }
@@ -78,6 +80,7 @@ impl Default for Link {
             last_call_end_time: now,
             silence_start_time: None,
             last_check_end_time: now,
+            queue_deadline: now,
             check: None,
         };
         let relay_window = Arc::new(Semaphore::new(RELAY_WINDOW_BYTES));
@@ -127,8 +130,18 @@ impl Link {
         let mut state = self.state.lock();
         state.expire_silence(Instant::now());
         let silence_time = state.silence_start_time.map(|time| time.max(state.last_check_end_time) + SILENCE_TIME);
+        let silence_time = silence_time.map(|time| time.max(state.queue_deadline));
         let recheck_time = matches!(state.path, Path::Relay(_)).then(|| state.last_check_end_time + RECHECK_INTERVAL);
         silence_time.into_iter().chain(recheck_time).min().filter(|_| state.check.is_none())
+    }
+
+    /// Postpones the check of a direct link until `deadline`. Returns whether the link is direct.
+    pub fn postpone_check(&self, deadline: Instant) -> bool {
+        let mut state = self.state.lock();
+        if state.path == Path::Direct {
+            state.queue_deadline = deadline;
+        }
+        state.path == Path::Direct
     }
 
     pub fn start_check(&self) {

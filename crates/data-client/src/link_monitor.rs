@@ -1,6 +1,7 @@
 //! Checks the links whose servers are silent, and gives each a relay if only the direct path has failed.
 //!
-//! A silent server is usually busy or dead, and a relay helps with neither. A link therefore gets one only if the relay
+//! A server that reports its queue is not silent. A silent one is usually dead, and a relay does not help with that.
+//! A link therefore gets one only if the relay
 //! has reached the server while a direct probe had no answer. See `journal/partial-partitions.md`.
 
 use std::collections::BTreeMap;
@@ -24,9 +25,12 @@ use crate::routing::Routing;
 
 /// A client starts at most one check in this time.
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
-/// Time without new checks after one that has changed nothing and found the direct path. During a checkpoint, all
-/// clients wait for all servers, and each check costs a TLS handshake.
+/// Time without new checks after one that has changed nothing and found the direct path. Each costs a TLS handshake.
 const FALSE_ALARM_DELAY: Duration = Duration::from_secs(2);
+/// A timer that is late shows that the replies are read late too. Checks then wait for this multiple of its delay.
+const LATENESS_FACTOR: u32 = 8;
+/// Further time before the check of a server that has a handshake in its queue, to which a probe would add another.
+const HANDSHAKE_GRACE_TIME: Duration = Duration::from_secs(4);
 /// Time between the starts of the probes of one check, of which the direct one is the first.
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
@@ -69,7 +73,8 @@ impl LinkMonitor {
                     }
                 }
                 () = sleep_until(next_time) => {
-                    if let Some((server_id, link)) = self.find_due_link() {
+                    let due_time = Instant::now() - LATENESS_FACTOR * next_time.elapsed().min(CHECK_INTERVAL);
+                    if let Some((server_id, link)) = self.find_due_link(due_time, !checks.is_empty()) {
                         link.start_check();
                         checks.push(self.check_link(server_id, link));
                     } else if checks.is_empty() && !self.has_active_link() {
@@ -85,10 +90,18 @@ impl LinkMonitor {
         self.links.lock().values().any(|link| link.is_active())
     }
 
-    fn find_due_link(&self) -> Option<(ServerId, Arc<Link>)> {
+    /// Returns the link whose check was due first, by `due_time`, and whose silence no queue explains.
+    fn find_due_link(&self, due_time: Instant, has_running_check: bool) -> Option<(ServerId, Arc<Link>)> {
         let links = self.links.lock();
+        let is_queued = |check_time: Instant, server_id| {
+            let may_await_handshake = has_running_check || due_time < check_time + HANDSHAKE_GRACE_TIME;
+            let deadline = (self.routing.find_queue_deadline(server_id))
+                .or_else(|| (may_await_handshake && self.routing.has_handshake(server_id)).then_some(check_time));
+            deadline.is_some_and(|deadline| links[&server_id].postpone_check(deadline))
+        };
         let check_times = links.iter().filter_map(|(server_id, link)| Some((link.get_check_time()?, *server_id)));
-        let (_, server_id) = check_times.min().filter(|(time, _)| *time <= Instant::now())?;
+        let (_, server_id) =
+            check_times.filter(|&(time, server_id)| time <= due_time && !is_queued(time, server_id)).min()?;
         Some((server_id, links[&server_id].clone()))
     }
 
@@ -100,6 +113,7 @@ impl LinkMonitor {
             link.finish_check(Path::Direct);
             return false;
         };
+        tracing::debug!(server.name, "checking a silent link");
         let path = self.find_path(server_id, &server.address, link.get_relay_id()).await;
         let (server_name, address) = (server.name, server.address);
         match link.finish_check(path) {
@@ -128,9 +142,10 @@ impl LinkMonitor {
             Path::Direct
         };
         let probe_by_relay = async {
+            sleep(PROBE_INTERVAL).await;
+            sleep(channel.get_timeout_extension()).await;
             let relay_id = self.find_relay(&endpoint, &probe, current_relay_id).await;
             sleep(DIRECT_GRACE_TIME).await;
-            sleep(channel.get_timeout_extension()).await;
             relay_id.map_or(Path::None, Path::Relay)
         };
         tokio::select! {
@@ -148,7 +163,7 @@ impl LinkMonitor {
         current_relay_id: Option<ServerId>,
     ) -> Option<ServerId> {
         let probes = FuturesUnordered::new();
-        for (position, (relay_id, address)) in (1..).zip(self.select_relays(probe.server_id, current_relay_id)) {
+        for (position, (relay_id, address)) in (0..).zip(self.select_relays(probe.server_id, current_relay_id)) {
             probes.push(async move {
                 sleep(position * PROBE_INTERVAL).await;
                 (endpoint.get_channel(&address, 0).call(probe, PROBE_TIMEOUT).await == Ok(true)).then_some(relay_id)

@@ -9,16 +9,17 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 use tokio::time::Instant;
 
 use crate::lane::{Lane, MIN_BACKLOG_BYTES, RequestStage};
+use crate::payload_window::PayloadWindow;
 
 /// Upper limit of the connections to one server that carry writes.
 const WRITE_LANE_COUNT: u8 = 4;
-const LANE_COUNT: usize = WRITE_LANE_COUNT as usize + 2;
+pub(crate) const LANE_COUNT: usize = WRITE_LANE_COUNT as usize + 2;
 /// A further connection is used only while the earlier ones have this much in flight, so light clients need one.
 const LANE_SPILL_BYTES: u64 = 4 << 20;
 /// Upper limit of the unacknowledged payload bytes to one server. An epoch change wastes at most these.
-const WRITE_WINDOW_BYTES: usize = 32 << 20;
+const WRITE_WINDOW_BYTES: u32 = 32 << 20;
 /// Upper limit of the bytes of the fragments that one holder has not confirmed.
-const PUT_WINDOW_BYTES: usize = 16 << 20;
+const PUT_WINDOW_BYTES: u32 = 16 << 20;
 /// Upper limit of the truncation records that one primary has in flight. Each costs it a task and two calls.
 const TRUNCATION_WINDOW_RECORD_COUNT: usize = 1024;
 /// A server that is receiving backfill counts as this much more loaded, so only heavy readers still use it.
@@ -54,10 +55,10 @@ pub(crate) struct ServerLoad {
     lanes: Mutex<[Lane; LANE_COUNT]>,
     /// Publishes [`Lane::get_repeated_indexes`].
     repeated_indexes: watch::Sender<[Range<u64>; LANE_COUNT]>,
-    put_window: Arc<Semaphore>,
+    put_window: PayloadWindow,
     /// Whether its last fragment read was answered, and when that became known.
     last_fragment_read: Mutex<Option<(bool, Instant)>>,
-    write_window: Arc<Semaphore>,
+    write_window: PayloadWindow,
     truncation_window: Arc<Semaphore>,
     /// The time of its last reply, if that showed backfill.
     backfill_time: Mutex<Option<Instant>>,
@@ -76,9 +77,9 @@ impl Default for ServerLoad {
         Self {
             lanes: Mutex::new(std::array::from_fn(|_| Lane::new(Instant::now()))),
             repeated_indexes: watch::Sender::default(),
-            put_window: Arc::new(Semaphore::new(PUT_WINDOW_BYTES)),
+            put_window: PayloadWindow::new(PUT_WINDOW_BYTES),
             last_fragment_read: Mutex::default(),
-            write_window: Arc::new(Semaphore::new(WRITE_WINDOW_BYTES)),
+            write_window: PayloadWindow::new(WRITE_WINDOW_BYTES),
             truncation_window: Arc::new(Semaphore::new(TRUNCATION_WINDOW_RECORD_COUNT)),
             backfill_time: Mutex::default(),
         }
@@ -120,14 +121,9 @@ impl ServerLoad {
         self.lanes.lock()[usize::from(LaneKind::Put.get_lanes().start)].get_silence_start_time()
     }
 
-    /// Waits, in call order, until a fragment of `byte_count` bytes fits in the window.
-    pub async fn acquire_put_window(&self, byte_count: u64) -> OwnedSemaphorePermit {
-        self.put_window.clone().acquire_many_owned(byte_count as u32).await.expect("the window is never closed")
-    }
-
-    /// Waits, in call order, until a payload of `byte_count` bytes fits in the window.
-    pub async fn acquire_write_window(&self, byte_count: u64) -> OwnedSemaphorePermit {
-        self.write_window.clone().acquire_many_owned(byte_count as u32).await.expect("the window is never closed")
+    /// Returns the window of puts, or for any other `kind` that of writes.
+    pub fn get_window(&self, kind: LaneKind) -> &PayloadWindow {
+        if matches!(kind, LaneKind::Put) { &self.put_window } else { &self.write_window }
     }
 
     /// Waits, in call order, until a truncation in `group_count` groups fits in the window.
@@ -147,6 +143,11 @@ impl ServerLoad {
     /// Returns whether a lane of writes or puts needs the checks of `lane_monitor`.
     pub fn needs_checks(&self) -> bool {
         self.has_payload_lane(Lane::needs_checks)
+    }
+
+    /// Returns whether a write or put waits on a retired connection.
+    pub fn has_retired_request(&self) -> bool {
+        self.has_payload_lane(Lane::has_retired_request)
     }
 
     fn has_payload_lane(&self, predicate: impl Fn(&Lane) -> bool) -> bool {

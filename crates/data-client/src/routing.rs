@@ -12,7 +12,7 @@ use epochfs_transport::{Channel, Endpoint};
 use epochfs_types::GroupIndex;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
-use tokio::time::{sleep, timeout};
+use tokio::time::{sleep, timeout, timeout_at};
 
 use crate::Statistics;
 use crate::client::create_backoff;
@@ -24,12 +24,16 @@ const POLL_TIMEOUT: Duration = Duration::from_secs(1);
 /// A source that is cut off from the map service answers without news, so it is replaced after this many such polls.
 /// Each replacement costs a TLS handshake, and during a checkpoint every client polls.
 const MAX_EMPTY_POLL_COUNT: u32 = 10;
+/// While the client's requests advance, its map is probably current, and the source stays this many times as long.
+const PROGRESS_POLL_FACTOR: u32 = 8;
 /// Number of storage servers that must fail in a row before the map service is asked.
 const STORAGE_ATTEMPT_COUNT: u32 = 3;
 
 /// The routing map. It is refreshed only while somebody waits for a change, so an idle client sends nothing.
 pub(crate) struct Routing {
-    endpoint: Endpoint,
+    pub endpoint: Endpoint,
+    /// Whether a server has served a request since the source was last about to be replaced.
+    pub has_recent_reply: AtomicBool,
     map: watch::Sender<Arc<RoutingMap>>,
     waiter_count: watch::Sender<usize>,
     /// See [`crate::StorageClient::set_routing_sources`].
@@ -69,6 +73,7 @@ impl Routing {
     pub fn new(endpoint: Endpoint) -> Self {
         Self {
             endpoint,
+            has_recent_reply: AtomicBool::new(false),
             map: watch::Sender::default(),
             waiter_count: watch::Sender::new(0),
             learned_sources: Mutex::default(),
@@ -137,7 +142,9 @@ impl Routing {
             let request = GetRouting { known_epoch: map.epoch, wait_milliseconds: POLL_WAIT.as_millis() as u32 };
             drop(map);
             let outcome = self.poll_source(channel, &request, selector.get_timeout(), is_map_service).await;
-            selector.record_outcome(outcome);
+            selector.record_outcome(outcome, || {
+                self.has_recent_reply.swap(false, Ordering::Relaxed) || self.has_advancing_queue()
+            });
             if selector.failure_count >= STORAGE_ATTEMPT_COUNT {
                 self.sources_failed.notify_waiters();
             }
@@ -161,9 +168,15 @@ impl Routing {
     ) -> PollOutcome {
         let mut call = channel.start_call(request, Default::default());
         let mut result = timeout(poll_timeout, call.receive_reply()).await;
-        if result.is_err() && is_map_service {
-            // When thousands of clients start together, the other members are as busy as this one.
+        if result.is_err() && (is_map_service || self.are_handshakes_slow()) {
+            // When thousands of clients start together, the other sources are as busy as this one.
             result = timeout(channel.get_timeout_extension(), call.receive_reply()).await;
+        }
+        if result.is_err()
+            && let Some(deadline) = self.get_map().servers.keys().find_map(|id| self.find_queue_deadline(*id))
+        {
+            // The source is probably as late as the other servers.
+            result = timeout_at(deadline, call.receive_reply()).await;
         }
         match result {
             Ok(Ok(reply)) if reply.response.epoch > request.known_epoch => {
@@ -173,6 +186,7 @@ impl Routing {
             Ok(Ok(_)) => PollOutcome::Empty,
             Ok(Err(_)) | Err(_) => {
                 record_coverage("routing: source failed");
+                tracing::debug!(address = channel.get_address(), "a source of the map has failed");
                 PollOutcome::Failed
             }
         }
@@ -238,10 +252,14 @@ impl SourceSelector {
         POLL_TIMEOUT * (1 << self.failure_count.min(3))
     }
 
-    fn record_outcome(&mut self, outcome: PollOutcome) {
+    /// It calls `has_progress` before it replaces a source that has answered.
+    fn record_outcome(&mut self, outcome: PollOutcome, has_progress: impl FnOnce() -> bool) {
         (self.empty_poll_count, self.failure_count) = match outcome {
             PollOutcome::NewEpoch => (0, 0),
-            PollOutcome::Empty => ((self.empty_poll_count + 1) % MAX_EMPTY_POLL_COUNT, 0),
+            PollOutcome::Empty => {
+                let count = (self.empty_poll_count + 1) % (PROGRESS_POLL_FACTOR * MAX_EMPTY_POLL_COUNT);
+                (if !count.is_multiple_of(MAX_EMPTY_POLL_COUNT) || has_progress() { count } else { 0 }, 0)
+            }
             PollOutcome::Failed => (0, self.failure_count + 1),
         };
         if self.empty_poll_count == 0 && !matches!(outcome, PollOutcome::NewEpoch) {
@@ -271,7 +289,7 @@ mod tests {
         let poll = |_| {
             let address =
                 selector.select_source(&list_up_addresses(map), &map_addresses.each_ref()).unwrap().0.to_owned();
-            selector.record_outcome(outcome);
+            selector.record_outcome(outcome, || false);
             address
         };
         (0..poll_count).map(poll).collect()

@@ -389,7 +389,7 @@ impl<O: FnMut(WriteEvent)> WriteTask<'_, O> {
             }
         };
         let server_id = route.members[0];
-        let window = client.get_load(server_id).acquire_write_window(payload.len() as u64).await;
+        let window = client.acquire_window((server_id, LaneKind::Write), payload.len() as u64).await;
         let (shared, group) = (self.shared, self.write.group);
         let build_request = |destination: Destination<'_>| {
             // The epoch may have risen during the wait for the window. The map must still name this primary.

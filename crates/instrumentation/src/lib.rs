@@ -55,6 +55,8 @@ pub enum Safeguard {
     ReceiptEpoch,
     /// A primary refuses the commit of a request whose fragments it may have released.
     CommitFence,
+    /// A client waits for a server that reports its queue, and opens no other connection to it.
+    QueueReport,
     /// A primary copies the descriptors of its gaps before it releases, converts or reports.
     PrimaryReadiness,
     /// A descriptor is live until the records that supersede it are durable.

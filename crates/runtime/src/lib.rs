@@ -15,6 +15,7 @@ mod mapping;
 #[cfg(feature = "simulation")]
 mod memory_disk;
 mod network;
+mod network_path;
 mod polling;
 mod read_threads;
 mod resolver;
@@ -32,7 +33,8 @@ pub use host::{Host, get_boot_time, get_random_u64, get_wall_time, is_upgrade_si
 pub use identity_record::IdentityRecord;
 #[cfg(feature = "simulation")]
 pub use memory_disk::{DiskFaults, MemoryDisk};
-pub use network::{Listener, Stream, connect, listen};
+pub use network::{Listener, Stream, connect, connect_on_path, listen};
+pub use network_path::NetworkPath;
 pub use polling::{CONTENTION_PAUSE, expect_more_events, yield_idle_core};
 pub use read_threads::{get_read_executor, start_detached_task, start_task};
 pub use task::{

@@ -17,6 +17,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::disk::get_descriptor_limit;
 use crate::host::get_host;
+use crate::network_path::NetworkPath;
 use crate::resolver::resolve_address;
 use crate::zero_copy::send_by_reference;
 
@@ -28,6 +29,10 @@ const LISTEN_BACKLOG: i32 = 65_535;
 /// of millions of them delay heartbeats.
 const KEEPALIVE_IDLE_SECONDS: std::ops::Range<u64> = 300..1000;
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
+const KEEPALIVE_PROBE_COUNT: u32 = 9;
+const FREQUENT_PROBE_INTERVAL: Duration = Duration::from_secs(1);
+/// The kernel ends the connection after the same time as with the usual probes.
+const FREQUENT_PROBE_COUNT: u32 = 90;
 /// Time after which a host's next address is tried too, as in RFC 8305.
 const NEXT_ADDRESS_DELAY: Duration = Duration::from_millis(250);
 /// Incoming connections leave this fraction of the file descriptor limit to files and outgoing connections.
@@ -51,11 +56,35 @@ pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {
     fn move_to_current_runtime(&mut self) -> io::Result<()> {
         Ok(())
     }
+
+    /// Sets whether the kernel probes the peer every second while it receives nothing.
+    fn set_frequent_probes(&self, _is_enabled: bool) {}
+
+    /// Returns whether the peer's kernel has not acknowledged a retransmission or a probe.
+    fn has_unanswered_retry(&self) -> bool {
+        false
+    }
 }
 
 impl Stream for DuplexStream {}
 
 impl Stream for TcpStream {
+    fn set_frequent_probes(&self, is_enabled: bool) {
+        // It fails only for a broken connection, which its next read reports.
+        SockRef::from(self).set_tcp_keepalive(&build_keepalive(is_enabled)).ok();
+    }
+
+    #[allow(unsafe_code)]
+    fn has_unanswered_retry(&self) -> bool {
+        // The first fields of `struct tcp_info`.
+        let mut fields = [0u8; 4];
+        let (pointer, mut length) = (fields.as_mut_ptr().cast(), fields.len() as libc::socklen_t);
+        // SAFETY: the kernel writes at most `length` bytes to `fields`.
+        unsafe { libc::getsockopt(self.as_raw_fd(), libc::IPPROTO_TCP, libc::TCP_INFO, pointer, &raw mut length) };
+        let [_state, _congestion_state, retransmission_count, probe_count] = fields;
+        retransmission_count > 0 || probe_count > 0
+    }
+
     fn move_to_current_runtime(&mut self) -> io::Result<()> {
         *self = TcpStream::from_std(self.as_fd().try_clone_to_owned()?.into())?;
         Ok(())
@@ -111,11 +140,19 @@ fn check_descriptor_reserve(stream: &TcpStream) -> io::Result<()> {
     Ok(())
 }
 
+fn build_keepalive(is_frequent: bool) -> TcpKeepalive {
+    let (idle_time, interval, probe_count) = match is_frequent {
+        true => (FREQUENT_PROBE_INTERVAL, FREQUENT_PROBE_INTERVAL, FREQUENT_PROBE_COUNT),
+        false => {
+            (Duration::from_secs(rand::random_range(KEEPALIVE_IDLE_SECONDS)), KEEPALIVE_INTERVAL, KEEPALIVE_PROBE_COUNT)
+        }
+    };
+    TcpKeepalive::new().with_time(idle_time).with_interval(interval).with_retries(probe_count)
+}
+
 fn configure_stream(stream: TcpStream) -> io::Result<Box<dyn Stream>> {
     stream.set_nodelay(true)?;
-    let idle_time = Duration::from_secs(rand::random_range(KEEPALIVE_IDLE_SECONDS));
-    let keepalive = TcpKeepalive::new().with_time(idle_time).with_interval(KEEPALIVE_INTERVAL);
-    SockRef::from(&stream).set_tcp_keepalive(&keepalive)?;
+    SockRef::from(&stream).set_tcp_keepalive(&build_keepalive(false))?;
     Ok(Box::new(stream))
 }
 
@@ -123,14 +160,27 @@ fn configure_stream(stream: TcpStream) -> io::Result<Box<dyn Stream>> {
 ///
 /// `attempt_timeout` applies to each of the host's IP addresses, and not to the resolution of its name.
 pub async fn connect(address: &str, attempt_timeout: Duration) -> io::Result<Box<dyn Stream>> {
-    match get_host() {
-        Some(host) => timeout(attempt_timeout, host.connect(address)).await?,
-        None => configure_stream(connect_to_any(resolve_address(address).await?, attempt_timeout).await?),
+    Ok(connect_on_path(address, attempt_timeout).await?.0)
+}
+
+/// Like [`connect`], and returns the stream's path if the host has several IP addresses.
+pub async fn connect_on_path(
+    address: &str,
+    attempt_timeout: Duration,
+) -> io::Result<(Box<dyn Stream>, Option<NetworkPath>)> {
+    if let Some(host) = get_host() {
+        return Ok((timeout(attempt_timeout, host.connect(address)).await??, None));
     }
+    let addresses = resolve_address(address).await?;
+    if addresses.len() == 1 {
+        return Ok((configure_stream(connect_to_any(addresses, attempt_timeout).await?)?, None));
+    }
+    let (stream, path) = NetworkPath::open_stream(addresses, attempt_timeout).await?;
+    Ok((configure_stream(stream)?, Some(path)))
 }
 
 /// Returns the first stream that opens. An attempt starts when an earlier one fails, or after [`NEXT_ADDRESS_DELAY`].
-async fn connect_to_any(addresses: Vec<SocketAddr>, attempt_timeout: Duration) -> io::Result<TcpStream> {
+pub(crate) async fn connect_to_any(addresses: Vec<SocketAddr>, attempt_timeout: Duration) -> io::Result<TcpStream> {
     let (mut addresses, mut attempts, mut errors) = (addresses.into_iter(), FuturesUnordered::new(), Vec::new());
     loop {
         if let Some(address) = addresses.next() {

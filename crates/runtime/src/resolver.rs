@@ -1,6 +1,6 @@
 //! Resolves host names, and keeps the last answers for when DNS is slow or down.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
 use std::time::Duration;
@@ -21,7 +21,10 @@ pub(crate) async fn resolve_address(address: &str) -> io::Result<Vec<SocketAddr>
     }
     let parts = address.rsplit_once(':').and_then(|(host, port)| Some((host, port.parse().ok()?)));
     let (host, port) = parts.ok_or_else(|| io::Error::new(io::ErrorKind::InvalidInput, "expected HOST:PORT"))?;
-    let look_up = |host: &str| Ok((host, 0).to_socket_addrs()?.map(|address| address.ip()).collect());
+    let look_up = |host: &str| {
+        let mut seen_addresses = BTreeSet::new();
+        Ok((host, 0).to_socket_addrs()?.map(|address| address.ip()).filter(|ip| seen_addresses.insert(*ip)).collect())
+    };
     Ok(RESOLVER.resolve_host(host, look_up).await?.into_iter().map(|ip| SocketAddr::new(ip, port)).collect())
 }
 

@@ -28,6 +28,7 @@ pub const SAFEGUARDS: &[Safeguard] = &[
     Safeguard::LogRetention,
     Safeguard::DirectoryWatermark,
     Safeguard::SectorPadding,
+    Safeguard::QueueReport,
     Safeguard::HeaderCopy,
     Safeguard::Deduplication,
     Safeguard::ReleaseRule,

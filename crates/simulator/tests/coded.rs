@@ -14,6 +14,11 @@ fn missing_commit_fence_is_detected() {
 }
 
 #[test]
+fn missing_queue_report_is_detected() {
+    require_failure(Safeguard::QueueReport, "checkpoint_on_busy_servers", "needless retries");
+}
+
+#[test]
 fn missing_receipt_epoch_is_detected() {
     require_failure(Safeguard::ReceiptEpoch, "commit_of_released_fragments", "late commit");
 }

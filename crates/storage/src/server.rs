@@ -209,6 +209,10 @@ impl Server {
         routes.add_method(&self.map_updater, MapUpdater::handle_get_map_delta);
         routes.add_method(&self.map_updater, MapUpdater::handle_get_namespace_record);
         self.relay.add_peer_handlers(&mut routes.router);
+        routes.router.enable_queue_reports::<Write>();
+        routes.router.enable_queue_reports::<PutFragment>();
+        routes.router.enable_queue_reports::<Read>();
+        routes.router.enable_queue_reports::<ReadFragment>();
         routes.use_read_threads::<Read>();
         routes.use_read_threads::<RequestClaim>();
         routes.use_read_threads::<ReadFragment>();

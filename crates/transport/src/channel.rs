@@ -1,5 +1,7 @@
 //! The calling side of a connection.
 
+mod path_monitor;
+
 use std::convert::Infallible;
 use std::future::poll_fn;
 use std::marker::PhantomData;
@@ -11,19 +13,26 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use epochfs_protocol::{Method, Role};
-use epochfs_runtime::{Task, record_coverage, spawn_owned};
+use epochfs_runtime::{Backoff, Safeguard, Task, is_safeguard_enabled, record_coverage, spawn_owned};
 use epochfs_types::FeatureVersion;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use tokio::sync::{Notify, SetOnce};
+use tokio::time::Instant;
 
 use crate::endpoint::Settings;
 use crate::frame::{Frame, FrameKind, decode_body};
-use crate::liveness::{Activity, CHECK_INTERVAL, MAX_SILENT_CHECK_COUNT};
+use crate::liveness::{Activity, CHECK_INTERVAL, KEEPALIVE_INTERVAL, MAX_SILENT_CHECK_COUNT};
 use crate::outbox::Outbox;
+use crate::queue_report::{MIN_REPORT_INTERVAL, QueueReport, ReportBody};
 use crate::wire::{FrameReader, Wire, yield_after_large_frame};
 use crate::{Payload, TransportError, handshake, handshake_queue, tunnel};
+
+/// The number of times that a client repeats a handshake which an overloaded server has closed.
+const MAX_HANDSHAKE_RETRY_COUNT: u32 = 8;
+const MIN_HANDSHAKE_BACKOFF: Duration = Duration::from_millis(500);
+const MAX_HANDSHAKE_BACKOFF: Duration = Duration::from_secs(4);
 
 /// One reply to a call.
 #[derive(Debug)]
@@ -53,7 +62,21 @@ struct CallTable {
     last_call_id: u64,
     /// Requests without a final reply, including those that were abandoned after they were sent.
     unanswered_count: usize,
+    queue_report: Option<QueueReport>,
+    /// That of the last report, halved for each later series of calls. A server that had a long queue can report late.
+    report_interval: Duration,
+    /// Until this time, a busy server need not have reported the present calls.
+    first_report_deadline: Option<Instant>,
+    /// That of the last report of an advancing queue.
+    advance_expiry_time: Option<Instant>,
     error: Option<TransportError>,
+}
+
+impl CallTable {
+    /// Records that the server has closed a handshake for lack of time, which shows that it runs others.
+    fn record_handshake_queue(&mut self, expiry_time: Instant) {
+        (self.first_report_deadline, self.advance_expiry_time) = (Some(expiry_time), Some(expiry_time));
+    }
 }
 
 /// The state that a connection's task shares with its calls.
@@ -62,6 +85,8 @@ struct ConnectionState {
     table: Mutex<CallTable>,
     outbox: Outbox,
     first_call_started: Notify,
+    /// The same signal, for `monitor_path`.
+    path_needed: Notify,
     is_handshaking: AtomicBool,
     /// The result of the handshake.
     version: SetOnce<FeatureVersion>,
@@ -80,7 +105,11 @@ impl ConnectionState {
         table.calls.insert(call_id, CallState::default());
         table.unanswered_count += 1;
         if table.unanswered_count == 1 {
+            let deadline = Instant::now() + table.report_interval * 3 / 2;
+            table.report_interval /= 2;
+            table.first_report_deadline = table.first_report_deadline.max(Some(deadline));
             self.first_call_started.notify_one();
+            self.path_needed.notify_one();
         }
         frame.header.call_id = call_id.into();
         self.outbox.push(frame);
@@ -150,7 +179,19 @@ impl ConnectionState {
             let payload = reader.read_payload(&header).await?.into_bytes();
             match header.kind {
                 FrameKind::Request => return Err(header.create_unexpected_kind_error()),
-                FrameKind::KeepAlive => {}
+                FrameKind::KeepAlive => {
+                    if let Ok(body) = decode_body::<ReportBody>(&body, version)
+                        && is_safeguard_enabled(Safeguard::QueueReport)
+                        && let Some(report) = body.accept(self.outbox.count_sent_frames(), Instant::now())
+                    {
+                        let table = &mut *self.table.lock();
+                        (table.queue_report, table.report_interval) =
+                            (Some(report), body.interval.min(KEEPALIVE_INTERVAL));
+                        if report.is_advancing {
+                            table.advance_expiry_time = Some(report.expiry_time);
+                        }
+                    }
+                }
                 kind => {
                     reader.get_socket().release_lent_parts(header.call_id.get());
                     self.deliver_reply(header.call_id.get(), ReceivedFrame { kind, version, body, payload });
@@ -177,25 +218,44 @@ impl ConnectionState {
     }
 
     async fn connect_directly(&self, address: &str, settings: &Settings) -> Result<Wire, TransportError> {
-        let stream = Box::pin(handshake::open_stream(address)).await?;
-        self.is_handshaking.store(true, Relaxed);
-        // The handshake's state is large, and an established connection does not need it.
-        Box::pin(handshake::connect(stream, &settings.credentials, &settings.create_hello(), &settings.revocations))
-            .await
+        let (mut backoff, mut retry_count) = (Backoff::new(MIN_HANDSHAKE_BACKOFF, MAX_HANDSHAKE_BACKOFF), 0);
+        loop {
+            let start_time = Instant::now();
+            let (stream, path) = Box::pin(handshake::open_stream(address)).await?;
+            self.is_handshaking.store(true, Relaxed);
+            let hello = settings.create_hello();
+            // The handshake's state is large, and an established connection does not need it.
+            let result =
+                Box::pin(handshake::connect(stream, &settings.credentials, &hello, &settings.revocations)).await;
+            let was_shed = matches!(result, Err(TransportError::Disconnected))
+                && start_time.elapsed() >= handshake_queue::MAX_WAIT;
+            if !was_shed || retry_count == MAX_HANDSHAKE_RETRY_COUNT || settings.credentials.get_role() == Role::Server
+            {
+                return result.map(|wire| Wire { path: path.map(Box::new), ..wire });
+            }
+            let retry_time = Instant::now() + backoff.take_jittered_delay();
+            self.table.lock().record_handshake_queue(retry_time + 2 * handshake_queue::MAX_WAIT);
+            tokio::time::sleep_until(retry_time).await;
+            retry_count += 1;
+        }
     }
 
     async fn run(&self, address: &str, settings: &Settings) -> Result<Infallible, TransportError> {
-        let direct_connection = self.connect_directly(address, settings);
+        let (direct_connection, start_time) = (self.connect_directly(address, settings), Instant::now());
         let result = match settings.credentials.get_role() {
             Role::Administrator => Box::pin(tunnel::connect_with_fallback(address, settings, direct_connection)).await,
             _ => direct_connection.await,
         };
+        // A server that was slow to run the handshake is also slow to read the first request.
+        let first_report_delay = 2 * (MIN_REPORT_INTERVAL + start_time.elapsed().min(handshake_queue::MAX_WAIT));
+        self.table.lock().first_report_deadline = Some(Instant::now() + first_report_delay);
         self.is_handshaking.store(false, Relaxed);
-        let Wire { peer_credential_id, mut reader, mut writer } = result?;
+        let Wire { peer_credential_id, mut reader, mut writer, path } = result?;
         writer.lends_payloads = true;
         let version = writer.version;
         self.version.set(version).expect("a connection has one handshake");
         let input = reader.activity.clone();
+        let path_monitor = path.map(|path| Box::pin(self.monitor_path(path, reader.get_socket().clone(), &input)));
         tokio::select! {
             biased;
             () = settings.revocations.wait_until_revoked(peer_credential_id, Role::Server) => {
@@ -204,6 +264,7 @@ impl ConnectionState {
             result = self.outbox.send_frames(&mut writer) => result,
             result = self.receive_replies(&mut reader, version) => result,
             result = self.detect_silence(&input) => result,
+            Some(error) = futures::future::OptionFuture::from(path_monitor) => Err(error),
         }
     }
 }
@@ -305,6 +366,28 @@ impl Channel {
         let is_handshaking =
             connection.as_ref().is_some_and(|connection| connection.state.is_handshaking.load(Relaxed));
         if is_handshaking { 2 * handshake_queue::MAX_WAIT } else { Duration::ZERO }
+    }
+
+    /// Returns the server's last report on the current connection, unless it has expired.
+    ///
+    /// With one, the calls are waiting for a busy server, and another connection or path would not help them.
+    pub fn find_queue_report(&self) -> Option<QueueReport> {
+        let connection = self.0.connection.lock();
+        let table = connection.as_ref()?.state.table.lock();
+        table.queue_report.filter(|report| table.error.is_none() && Instant::now() < report.expiry_time)
+    }
+
+    /// Returns the time until which a queue explains a lack of replies, by a report or because none is due yet.
+    pub fn find_queue_deadline(&self) -> Option<Instant> {
+        let connection = self.0.connection.lock();
+        let table = connection.as_ref()?.state.table.lock();
+        let deadline = table.first_report_deadline.max(table.queue_report.map(|report| report.expiry_time));
+        deadline.filter(|deadline| table.error.is_none() && Instant::now() < *deadline)
+    }
+
+    /// Returns the expiry time of the current connection's last report of an advancing queue, also if it has passed.
+    pub fn get_advance_expiry_time(&self) -> Option<Instant> {
+        self.0.connection.lock().as_ref()?.state.table.lock().advance_expiry_time
     }
 
     fn queue_request(&self, mut frame: Frame, request: &impl Method) -> (Arc<Connection>, u64) {

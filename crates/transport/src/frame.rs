@@ -9,6 +9,7 @@ use zerocopy::little_endian::{U16, U32, U64};
 use zerocopy::{Immutable, IntoBytes, KnownLayout, TryFromBytes};
 
 use crate::TransportError;
+use crate::queue_report::ReportBody;
 
 /// Upper limit of an encoded request or response.
 pub const MAX_BODY_BYTES: usize = 64 << 20;
@@ -65,7 +66,7 @@ pub(crate) enum FrameKind {
     Reply = 3,
     /// Ends a call. The body is a [`TransportError`].
     Failure = 4,
-    /// Tells the caller that the server is alive and has not finished all requests.
+    /// Tells the caller that the server is alive and has not finished all requests. The body is a [`ReportBody`].
     KeepAlive = 5,
 }
 
@@ -158,8 +159,8 @@ impl Frame {
         Self::encode(FrameKind::Failure, call_id, error, Payload::default()).expect("an error is a small message")
     }
 
-    pub fn create_keepalive() -> Self {
-        Self::encode(FrameKind::KeepAlive, 0, &(), Payload::default()).expect("the body is empty")
+    pub fn create_keepalive(report: &ReportBody) -> Self {
+        Self::encode(FrameKind::KeepAlive, 0, report, Payload::default()).expect("a report is a small message")
     }
 
     /// Returns the memory that the frame holds while it is queued.

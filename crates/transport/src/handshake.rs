@@ -7,7 +7,7 @@ use std::io;
 use std::time::Duration;
 
 use epochfs_protocol::Role;
-use epochfs_runtime::Stream;
+use epochfs_runtime::{NetworkPath, Stream};
 use epochfs_types::FeatureVersion;
 use rustls::CertificateError;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
@@ -122,8 +122,8 @@ fn convert_tls_error(error: io::Error) -> TransportError {
 }
 
 /// Opens a stream to `address`.
-pub(crate) async fn open_stream(address: &str) -> Result<Box<dyn Stream>, TransportError> {
-    epochfs_runtime::connect(address, CONNECT_TIMEOUT).await.map_err(|error| match error.kind() {
+pub(crate) async fn open_stream(address: &str) -> Result<(Box<dyn Stream>, Option<NetworkPath>), TransportError> {
+    epochfs_runtime::connect_on_path(address, CONNECT_TIMEOUT).await.map_err(|error| match error.kind() {
         io::ErrorKind::TimedOut => TransportError::TimedOut,
         io::ErrorKind::ConnectionRefused => TransportError::ConnectionRefused,
         _ => TransportError::Unreachable(format!("{address}: {error}")),

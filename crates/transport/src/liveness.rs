@@ -10,6 +10,7 @@ use std::time::Duration;
 pub(crate) const CHECK_INTERVAL: Duration = Duration::from_secs(2);
 /// A server with unfinished requests sends a keepalive frame at this number of checks.
 pub(crate) const KEEPALIVE_CHECK_COUNT: u32 = 2;
+pub(crate) const KEEPALIVE_INTERVAL: Duration = CHECK_INTERVAL.saturating_mul(KEEPALIVE_CHECK_COUNT);
 /// A caller closes a connection that has unfinished calls and received nothing during this number of checks.
 pub(crate) const MAX_SILENT_CHECK_COUNT: u32 = 5;
 /// A server closes a connection whose transfer was stalled during this number of checks.

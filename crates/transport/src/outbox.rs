@@ -16,6 +16,8 @@ const IDLE_FRAME_CAPACITY: usize = 16;
 struct Queue {
     frames: VecDeque<Frame>,
     memory_bytes: usize,
+    /// The number of frames that the writer has taken.
+    sent_count: u64,
     is_closed: bool,
 }
 
@@ -65,6 +67,11 @@ impl Outbox {
         self.queue.lock().frames.is_empty()
     }
 
+    /// Returns the number of frames that are sent, or are being sent.
+    pub fn count_sent_frames(&self) -> u64 {
+        self.queue.lock().sent_count
+    }
+
     /// Waits until the queued frames hold at most `limit_bytes`. Only one task may wait.
     pub async fn wait_for_space(&self, limit_bytes: usize) {
         while self.queue.lock().memory_bytes > limit_bytes {
@@ -79,6 +86,7 @@ impl Outbox {
             return None;
         };
         queue.memory_bytes -= frame.get_memory_bytes();
+        queue.sent_count += 1;
         drop(queue);
         self.frame_removed.notify_one();
         Some(frame)

@@ -140,6 +140,7 @@ type MethodFilter = Box<dyn Fn(u16) -> Result<(), TransportError> + Send + Sync>
 pub struct Router {
     handlers: FxHashMap<u16, Handler>,
     client_method_ids: FxHashSet<u16>,
+    reported_method_ids: FxHashSet<u16>,
     executors: FxHashMap<u16, ExecutorChoice>,
     default_executor: Option<ExecutorChoice>,
     method_filter: Option<MethodFilter>,
@@ -208,6 +209,17 @@ impl Router {
         choose_executor: impl Fn(Role) -> Option<Arc<Executor>> + Send + Sync + 'static,
     ) {
         self.default_executor = Some(Box::new(choose_executor));
+    }
+
+    /// Sends frequent [`crate::QueueReport`]s on each connection that has carried an `M`, while its requests wait.
+    ///
+    /// Other connections get one with each keepalive frame.
+    pub fn enable_queue_reports<M: Method>(&mut self) {
+        self.reported_method_ids.insert(M::ID);
+    }
+
+    pub(crate) fn has_queue_reports(&self, method_id: u16) -> bool {
+        self.reported_method_ids.contains(&method_id)
     }
 
     /// Makes each request fail, without a call of its handler, while `filter` returns an error for its method ID.

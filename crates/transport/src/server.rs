@@ -1,14 +1,16 @@
 //! The serving side of a connection, and the limits that bound a server's memory.
 
+mod supervision;
+
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use bytes::Bytes;
 use epochfs_protocol::Role;
-use epochfs_runtime::{Executor, Listener, Stream, WaiterCount, attach_permit, record_coverage, spawn_owned};
+use epochfs_runtime::{Executor, Listener, Stream, WaiterCount, attach_permit, spawn_owned};
 use epochfs_types::{CredentialId, FeatureVersion};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -20,13 +22,14 @@ use crate::credentials::ROLES;
 use crate::endpoint::Settings;
 use crate::frame::{Frame, FrameKind, Header};
 use crate::handshake_queue::HandshakeQueue;
-use crate::liveness::{Activity, CHECK_INTERVAL, KEEPALIVE_CHECK_COUNT, MAX_STALLED_CHECK_COUNT, StallDetector};
+use crate::idle_connections::IdleConnections;
 use crate::outbox::Outbox;
+use crate::queue_report::WaitingConnections;
 use crate::router::PendingRequest;
 use crate::wire::{FrameReader, Wire, yield_after_large_frame};
 use crate::{MAX_BODY_BYTES, Request, Router, TransportError, handshake};
 
-/// Connections beyond this number of unfinished handshakes are closed at once.
+/// Connections beyond this number of unfinished handshakes wait in the kernel's listen queue.
 const MAX_HANDSHAKE_COUNT: usize = 8192;
 /// Handshakes that may compute at once. Thousands of them in the run queue would delay heartbeats for seconds.
 const MAX_RUNNABLE_HANDSHAKE_COUNT: usize = 32;
@@ -36,7 +39,14 @@ const MAX_REQUEST_COUNT: usize = 16_384;
 const REPLY_BACKPRESSURE_BYTES: usize = 8 << 20;
 /// Smaller bodies need no budget, so that they never wait for other connections.
 const MIN_BUDGETED_BODY_BYTES: usize = 16 << 10;
+/// Clients' payloads up to this size have a budget of their own, so that they do not wait for a checkpoint's.
+const MAX_SMALL_PAYLOAD_BYTES: usize = 16 << 10;
+/// That budget is the receive budget divided by this.
+const SMALL_BUDGET_DIVISOR: usize = 8;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// The number of idle connections that are closed when no descriptor is left.
+const RECLAIMED_CONNECTION_COUNT: usize = 256;
+const REFUSAL_LOG_INTERVAL: Duration = Duration::from_secs(10);
 
 /// Limits of a server.
 #[derive(Clone, Debug)]
@@ -45,8 +55,10 @@ pub struct ServerOptions {
     pub receive_buffer_bytes: usize,
     /// A connection whose queued replies exceed this size is closed.
     pub max_queued_reply_bytes: usize,
-    /// Further connections are closed at once.
+    /// A further connection replaces the one that has been idle longest. If none is idle, it is closed with a warning.
     pub max_connection_count: usize,
+    /// A connection without a request for this time is closed. It should exceed the time between two checkpoints.
+    pub idle_timeout: Duration,
     /// The handlers that wait for memory which unsent replies hold. Stalled connections are then closed early.
     pub reply_waiters: Arc<WaiterCount>,
 }
@@ -56,7 +68,8 @@ impl Default for ServerOptions {
         Self {
             receive_buffer_bytes: 256 << 20,
             max_queued_reply_bytes: 512 << 20,
-            max_connection_count: 65_536,
+            max_connection_count: 262_144,
+            idle_timeout: Duration::from_secs(3600),
             reply_waiters: Arc::default(),
         }
     }
@@ -77,13 +90,21 @@ pub(crate) struct IncomingConnection {
     pub request_permits: Semaphore,
     /// Whether a request has started to arrive and has not been dispatched.
     is_receiving: AtomicBool,
+    read_request_count: AtomicU64,
+    /// The number of frames other than reports that were queued.
+    reply_count: AtomicU64,
+    /// Whether it has carried a method with frequent reports.
+    has_queue_reports: AtomicBool,
     /// Wakes `supervise_connection`.
     became_busy: Notify,
+    /// Wakes `send_queue_reports`.
+    report_needed: Notify,
     closed: Notify,
 }
 
 impl IncomingConnection {
     pub fn send_frame(&self, frame: Frame) {
+        self.reply_count.fetch_add(1, Relaxed);
         let queued_bytes = self.outbox.push(frame);
         if queued_bytes > self.max_queued_reply_bytes {
             tracing::warn!(queued_bytes, "closing a connection whose peer does not read its replies");
@@ -107,6 +128,12 @@ impl IncomingConnection {
         }
     }
 
+    fn request_reports(&self) {
+        if self.has_queue_reports.load(Relaxed) {
+            self.report_needed.notify_one();
+        }
+    }
+
     fn has_requests(&self) -> bool {
         self.is_receiving.load(Relaxed) || self.request_permits.available_permits() < MAX_REQUEST_COUNT
     }
@@ -126,7 +153,10 @@ struct Server {
     options: ServerOptions,
     /// Indexed by role.
     budgets: [RoleBudgets; ROLES.len()],
+    small_payload_budget: Budget,
     handshake_queue: HandshakeQueue,
+    waiting_connections: WaitingConnections,
+    idle_connections: IdleConnections,
 }
 
 pub(crate) async fn accept_connections(
@@ -141,11 +171,25 @@ pub(crate) async fn accept_connections(
         payloads: if role == Role::Server { server_payloads.clone() } else { client_payloads.clone() },
     });
     let handshake_queue = HandshakeQueue::new(MAX_RUNNABLE_HANDSHAKE_COUNT);
-    let server = Arc::new(Server { settings, router, options, budgets, handshake_queue });
+    let (waiting_connections, idle_connections) = Default::default();
+    let small_payload_budget = Budget::new(options.receive_buffer_bytes / SMALL_BUDGET_DIVISOR);
+    let server = Arc::new(Server {
+        settings,
+        router,
+        options,
+        budgets,
+        small_payload_budget,
+        handshake_queue,
+        waiting_connections,
+        idle_connections,
+    });
     let handshake_permits = Arc::new(Semaphore::new(MAX_HANDSHAKE_COUNT));
-    let mut connections = FuturesUnordered::new();
+    let (mut connections, mut refusal_log_time) = (FuturesUnordered::new(), None::<Instant>);
     loop {
-        let mut accept = listener.accept();
+        let mut accept = std::pin::pin!(async {
+            let permit = handshake_permits.clone().acquire_owned().await.expect("the semaphore is never closed");
+            listener.accept().await.map(|stream| (stream, permit))
+        });
         let result = loop {
             tokio::select! {
                 biased;
@@ -153,17 +197,27 @@ pub(crate) async fn accept_connections(
                 result = &mut accept => break result,
             }
         };
-        match (result, handshake_permits.clone().try_acquire_owned()) {
-            (Ok(stream), Ok(permit)) if connections.len() < server.options.max_connection_count => {
+        let (connection_count, idle_connections) = (connections.len(), &server.idle_connections);
+        match result {
+            Ok((stream, permit))
+                if connection_count < server.options.max_connection_count
+                    || idle_connections.close_oldest_connection() =>
+            {
                 let (server, accept_time) = (server.clone(), Instant::now());
                 connections.push(spawn_owned(async move {
                     let Err(error) = server.serve_connection(stream, accept_time, permit).await;
                     tracing::debug!(%error, "incoming connection ended");
                 }));
             }
-            (Ok(_), _) => tracing::debug!(connection_count = connections.len(), "refused a connection above the limit"),
-            (Err(error), _) => {
-                tracing::warn!(%error, connection_count = connections.len(), "cannot accept a connection");
+            Ok(_) if refusal_log_time.is_some_and(|time| time.elapsed() < REFUSAL_LOG_INTERVAL) => {}
+            Ok(_) => {
+                tracing::warn!(connection_count, "refusing connections, because all that are permitted are in use");
+                refusal_log_time = Some(Instant::now());
+            }
+            Err(error) => {
+                let closed_count =
+                    (0..RECLAIMED_CONNECTION_COUNT).take_while(|_| idle_connections.close_oldest_connection()).count();
+                tracing::warn!(%error, connection_count, closed_count, "cannot accept a connection");
                 tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
             }
         }
@@ -192,7 +246,11 @@ impl Server {
             max_queued_reply_bytes: self.options.max_queued_reply_bytes,
             request_permits: Semaphore::new(MAX_REQUEST_COUNT),
             is_receiving: AtomicBool::new(false),
+            read_request_count: AtomicU64::new(0),
+            reply_count: AtomicU64::new(0),
+            has_queue_reports: AtomicBool::new(false),
             became_busy: Notify::new(),
+            report_needed: Notify::new(),
             closed: Notify::new(),
         }));
         let executor = self.run_connection(&guard.0, &mut wire, role, true).await?;
@@ -200,6 +258,7 @@ impl Server {
             wire.reader.get_socket().move_to_current_runtime()?;
             // The supervision starts again, and must know of the pending request.
             guard.0.became_busy.notify_one();
+            guard.0.request_reports();
             self.run_connection(&guard.0, &mut wire, role, false).await?;
             unreachable!("a connection moves at most once")
         };
@@ -212,18 +271,18 @@ impl Server {
     async fn run_connection(
         &self,
         connection: &Arc<IncomingConnection>,
-        Wire { peer_credential_id, reader, writer }: &mut Wire,
+        Wire { peer_credential_id, reader, writer, .. }: &mut Wire,
         role: Role,
         may_move: bool,
     ) -> Result<Arc<Executor>, TransportError> {
         let (input, output) = (reader.activity.clone(), writer.activity.clone());
-        let (budgets, reply_waiters) = (&self.budgets[role as usize], &self.options.reply_waiters);
         tokio::select! {
             biased;
             () = self.settings.revocations.wait_until_revoked(*peer_credential_id, role) => Err(TransportError::Revoked),
             Err(error) = connection.outbox.send_frames(writer) => Err(error),
             result = self.receive_requests(connection, reader, role, may_move) => result,
-            Err(error) = supervise_connection(connection, &input, &output, budgets, reply_waiters) => Err(error),
+            Err(error) = self.supervise_connection(connection, &input, &output, role) => Err(error),
+            never = self.send_queue_reports(connection, &input, &output) => match never {},
         }
     }
 
@@ -240,7 +299,8 @@ impl Server {
             connection.became_busy.notify_one();
             connection.outbox.wait_for_space(REPLY_BACKPRESSURE_BYTES).await;
             connection.request_permits.acquire().await.expect("the semaphore is never closed").forget();
-            let (header, request) = self.read_request(reader, role).await?;
+            let (header, request) = self.read_request(connection, reader, role).await?;
+            connection.read_request_count.fetch_add(1, Relaxed);
             if connection.version < self.settings.get_required_version() {
                 // The peer learns the reason in its next handshake.
                 return Err(TransportError::Disconnected);
@@ -259,6 +319,7 @@ impl Server {
 
     async fn read_request(
         &self,
+        connection: &IncomingConnection,
         reader: &mut FrameReader,
         role: Role,
     ) -> Result<(Header, Request<Bytes>), TransportError> {
@@ -268,11 +329,18 @@ impl Server {
         if header.kind != FrameKind::Request {
             return Err(header.create_unexpected_kind_error());
         }
+        if self.router.has_queue_reports(header.method_id.get()) {
+            connection.has_queue_reports.store(true, Relaxed);
+        }
+        connection.request_reports();
         let payload_permit = match header.get_payload_length() {
             0 => None,
             length => {
-                let budget_role = self.router.get_budget_role(header.method_id.get(), role);
-                Some(self.budgets[budget_role as usize].payloads.acquire(length, &reader.activity).await)
+                let budget = match self.router.get_budget_role(header.method_id.get(), role) {
+                    Role::Client if length <= MAX_SMALL_PAYLOAD_BYTES => &self.small_payload_budget,
+                    budget_role => &self.budgets[budget_role as usize].payloads,
+                };
+                Some(budget.acquire(length, &reader.activity).await)
             }
         };
         let _body_permit = match header.get_body_length() {
@@ -286,41 +354,5 @@ impl Server {
         };
         reader.activity.end_transfer();
         Ok((header, Request { message, payload, role }))
-    }
-}
-
-/// Sends keepalive frames, and returns an error when the peer stalls in the middle of a frame or stops reading.
-async fn supervise_connection(
-    connection: &IncomingConnection,
-    input: &Activity,
-    output: &Activity,
-    budgets: &RoleBudgets,
-    reply_waiters: &WaiterCount,
-) -> Result<Infallible, TransportError> {
-    let (mut input_detector, mut output_detector) = (StallDetector::default(), StallDetector::default());
-    loop {
-        connection.became_busy.notified().await;
-        for check_count in 1.. {
-            tokio::time::sleep(CHECK_INTERVAL).await;
-            if connection.is_closed() {
-                return Err(TransportError::Disconnected);
-            }
-            // A stalled request may hold memory that other connections are waiting for.
-            let has_waiters = budgets.payloads.has_waiters() || budgets.bodies.has_waiters();
-            let input_limit = if has_waiters { 1 } else { MAX_STALLED_CHECK_COUNT };
-            let output_limit = if reply_waiters.has_waiters() { 1 } else { MAX_STALLED_CHECK_COUNT };
-            if input_detector.count_stalled_checks(input) >= input_limit
-                || output_detector.count_stalled_checks(output) >= output_limit
-            {
-                record_coverage("transport_closed_stalled_connection");
-                return Err(TransportError::TimedOut);
-            }
-            if !connection.has_requests() && connection.outbox.is_empty() && !output.is_transferring() {
-                break;
-            }
-            if check_count % KEEPALIVE_CHECK_COUNT == 0 {
-                connection.send_frame(Frame::create_keepalive());
-            }
-        }
     }
 }

@@ -296,7 +296,10 @@ impl ServiceClient {
                 Some((Err(error), address)) => {
                     tracing::debug!(address, method_id = M::ID, %error, "call to a service member failed");
                     self.members.lock().demote_address(&address);
-                    unreachable_addresses.insert(address);
+                    // A follower that forwards the request would only add to a busy leader's queue.
+                    if self.get_channel(&address).find_queue_report().is_none() {
+                        unreachable_addresses.insert(address);
+                    }
                     permanent_error = permanent_error.and(error.is_permanent().then_some(error));
                 }
             }

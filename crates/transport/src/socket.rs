@@ -48,6 +48,11 @@ impl Socket {
         self.0.lock().stream.move_to_current_runtime()
     }
 
+    /// Returns the result of `operation` on the stream.
+    pub fn access_stream<T>(&self, operation: impl FnOnce(&dyn Stream) -> T) -> T {
+        operation(&*self.0.lock().stream)
+    }
+
     /// Records a reply to `call_id`, which shows that the peer has read that request and all earlier ones.
     pub fn release_lent_parts(&self, call_id: u64) {
         let lent_parts = &mut self.0.lock().lent_parts;

@@ -124,7 +124,10 @@ impl TunnelTable {
 
     /// Keeps a tunnel to `address` for as long as the caller's connection is open.
     async fn serve_tunnel(&self, address: &str, responder: Responder<OpenTunnel>) {
-        let Ok((reader, writer)) = handshake::open_stream(address).await.map(tokio::io::split) else { return };
+        let Ok((reader, writer)) = handshake::open_stream(address).await.map(|(stream, _)| tokio::io::split(stream))
+        else {
+            return;
+        };
         let tunnel = Arc::new(Tunnel { reader: reader.into(), writer: writer.into() });
         let tunnel_id = self.next_tunnel_id.fetch_add(1, Ordering::Relaxed);
         self.tunnels.lock().insert(tunnel_id, tunnel);

@@ -9,7 +9,7 @@ use std::io::{self, BufRead, Write};
 use std::sync::Arc;
 
 use bytes::{Buf, Bytes};
-use epochfs_runtime::{Buffer, Stream};
+use epochfs_runtime::{Buffer, NetworkPath, Stream};
 use epochfs_types::{CredentialId, FeatureVersion};
 use parking_lot::Mutex;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, BufReader};
@@ -103,6 +103,8 @@ pub(crate) struct Wire {
     pub peer_credential_id: Option<CredentialId>,
     pub reader: FrameReader,
     pub writer: FrameWriter,
+    /// That of an outgoing connection to a host with several addresses.
+    pub path: Option<Box<NetworkPath>>,
 }
 
 impl Wire {
@@ -139,7 +141,7 @@ impl Wire {
             unsent_bytes: 0,
             activity: Arc::default(),
         };
-        Self { peer_credential_id, reader, writer }
+        Self { peer_credential_id, reader, writer, path: None }
     }
 }
 

@@ -218,8 +218,12 @@ impl CodedWrite {
         let start_time = Instant::now();
         let compute_deadline = |index: usize| {
             let silence_start_time = self.client.get_load(self.holder_ids[index]).get_put_silence_start_time();
-            let factor = if self.find_spare(index).is_some() { 1 } else { FALLBACK_LAG_FACTOR };
-            (silence_start_time.unwrap_or(start_time) + factor * lag_time, index)
+            let silence_start_time = silence_start_time.unwrap_or(start_time);
+            if self.find_spare(index).is_some() {
+                return (silence_start_time + lag_time, index);
+            }
+            let deadline = silence_start_time + FALLBACK_LAG_FACTOR * lag_time;
+            (self.client.extend_put_deadline(self.holder_ids[index], deadline), index)
         };
         loop {
             let (deadline, index) = self.iter_running_indexes().map(compute_deadline).min().expect("a put is running");

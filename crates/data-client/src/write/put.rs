@@ -44,7 +44,7 @@ impl Put<'_> {
             true => (fragment.checksums.clone(), Payload::from_iter(fragment.chunks.iter().cloned())),
             false => Default::default(),
         };
-        let _window = client.get_load(server_id).acquire_put_window(payload.len() as u64).await;
+        let _window = client.acquire_window((server_id, LaneKind::Put), payload.len() as u64).await;
         // A renewal must not wait behind payloads, or its epoch could be stale again.
         let kind = if has_payload { LaneKind::Put } else { LaneKind::Write };
         let result = client.send_on_lane((server_id, kind), payload, |destination| {

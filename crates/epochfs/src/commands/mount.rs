@@ -106,6 +106,7 @@ pub fn run_mount(global: &GlobalArguments, arguments: MountArguments) -> Result<
     };
     options.allow_other |= arguments.allow_other;
     options.busy_poll = arguments.busy_poll;
+    config.cluster.map_addresses.iter().take(1).for_each(crate::network_settings::check_network_settings);
     let result = run_async(thread_count, serve_mount(&arguments, &config, &mount_point, &options, is_daemon));
     result.inspect_err(|error| {
         if is_daemon {

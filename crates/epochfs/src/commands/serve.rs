@@ -62,6 +62,7 @@ pub fn run_node(global: &GlobalArguments, arguments: ServeArguments) -> Result<(
         let follow_credentials = load_credential_follower(&config, node, &path, &resources)?;
         let _metrics_task = serve_metrics(config.process.metrics_address.as_ref(), &resources.registry).await?;
         tracing::info!(name = node.name, %role, address = %node.address, version = env!("CARGO_PKG_VERSION"), "starting");
+        crate::network_settings::check_network_settings(&node.address);
         let shutdown_request = Arc::new(Notify::new());
         let mut run = std::pin::pin!(run_role(&config, node, resources, shutdown_request.clone()));
         tokio::select! {

@@ -5,6 +5,7 @@
 pub(super) mod commits;
 pub(super) mod conversions;
 pub(super) mod health;
+pub(super) mod overload;
 pub(super) mod reads;
 pub(super) mod rebuilds;
 pub(super) mod replacements;

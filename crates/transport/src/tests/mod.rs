@@ -4,4 +4,5 @@ mod decoder;
 mod limits;
 mod network;
 mod partitions;
+mod queue_reports;
 mod service_load;

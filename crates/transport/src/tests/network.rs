@@ -31,7 +31,16 @@ pub struct FindLeader;
 #[derive(Serialize, Deserialize)]
 pub struct Replicate;
 
-define_methods! { 1, Client: Hold => (); 2, Client: FindLeader => LeaderResponse<()>; 3, Server: Replicate => (); }
+/// Like [`Hold`], with reports of the queue.
+#[derive(Serialize, Deserialize)]
+pub struct Queue;
+
+define_methods! {
+    1, Client: Hold => ();
+    2, Client: FindLeader => LeaderResponse<()>;
+    3, Server: Replicate => ();
+    4, Client: Queue => ();
+}
 
 struct MemoryListener(Mutex<mpsc::UnboundedReceiver<DuplexStream>>);
 
@@ -114,6 +123,7 @@ impl Host for Network {
 pub struct Server {
     pub network: Network,
     pub requests: mpsc::UnboundedReceiver<(Request<Hold>, Responder<Hold>)>,
+    pub queued_requests: mpsc::UnboundedReceiver<(Request<Queue>, Responder<Queue>)>,
     _task: Task,
 }
 
@@ -138,6 +148,9 @@ pub fn run_with_server<F: Future<Output = ()> + Send + 'static>(
         router.add_synchronous_handler(move |request, responder| drop(request_sender.send((request, responder))));
         router.add_method(|FindLeader| std::future::ready(Err(NotLeader::default())));
         router.add_method(async |Replicate| ());
+        let (queue_sender, queued_requests) = mpsc::unbounded_channel();
+        router.add_synchronous_handler(move |request, responder| drop(queue_sender.send((request, responder))));
+        router.enable_queue_reports::<Queue>();
         let task =
             create_endpoint(Role::Server).serve(Box::new(MemoryListener(accepted_streams.into())), router, options);
         let network = Network {
@@ -145,7 +158,8 @@ pub fn run_with_server<F: Future<Output = ()> + Send + 'static>(
             is_partitioned: watch::Sender::new(false),
             connected_addresses: Arc::default(),
         };
-        let test = spawn_on_host(Arc::new(network.clone()), test(Server { network, requests, _task: task }));
+        let test =
+            spawn_on_host(Arc::new(network.clone()), test(Server { network, requests, queued_requests, _task: task }));
         tokio::time::timeout(Duration::from_secs(3600), test).await.expect("the test is blocked").unwrap();
     });
 }
