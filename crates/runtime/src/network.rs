@@ -57,6 +57,9 @@ pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {
         Ok(())
     }
 
+    /// Makes a waiting read wake up only once `length` bytes have arrived, or the kernel cannot buffer more.
+    fn set_low_watermark(&self, _length: usize) {}
+
     /// Sets whether the kernel probes the peer every second while it receives nothing.
     fn set_frequent_probes(&self, _is_enabled: bool) {}
 
@@ -69,6 +72,14 @@ pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {
 impl Stream for DuplexStream {}
 
 impl Stream for TcpStream {
+    #[allow(unsafe_code)]
+    fn set_low_watermark(&self, length: usize) {
+        let value = length as libc::c_int;
+        let (pointer, size) = ((&raw const value).cast(), size_of_val(&value) as libc::socklen_t);
+        // SAFETY: the kernel reads `size` bytes of `value`.
+        unsafe { libc::setsockopt(self.as_raw_fd(), libc::SOL_SOCKET, libc::SO_RCVLOWAT, pointer, size) };
+    }
+
     fn set_frequent_probes(&self, is_enabled: bool) {
         // It fails only for a broken connection, which its next read reports.
         SockRef::from(self).set_tcp_keepalive(&build_keepalive(is_enabled)).ok();

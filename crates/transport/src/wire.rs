@@ -7,6 +7,8 @@
 use std::collections::VecDeque;
 use std::io::{self, BufRead, Write};
 use std::sync::Arc;
+use std::task::Poll;
+use std::time::Duration;
 
 use bytes::{Buf, Bytes};
 use epochfs_runtime::{Buffer, NetworkPath, Stream};
@@ -35,6 +37,11 @@ const FLUSH_THRESHOLD_BYTES: usize = 256 << 10;
 const MIN_LENT_PAYLOAD_BYTES: usize = 128 << 10;
 /// Smaller encrypted payloads share TLS records with their neighbors. Both sides must have the same value.
 const MIN_RECORD_PAYLOAD_BYTES: usize = 16 << 10;
+/// A read of at least this length wakes up only when it can be filled, or can get [`MAX_WATERMARK_BYTES`].
+const MIN_WATERMARK_BYTES: usize = 32 << 10;
+const MAX_WATERMARK_BYTES: usize = 256 << 10;
+/// After this time, it takes what has arrived, so that a slow transfer does not count as stalled.
+const WATERMARK_TIMEOUT: Duration = Duration::from_millis(200);
 
 /// How one payload is transferred.
 enum PayloadEncoding<'a> {
@@ -233,6 +240,20 @@ impl FrameReader {
     }
 }
 
+/// Like `read`, but if it has to wait, it does not wake up for each packet.
+async fn read_with_watermark(stream: &mut BufReader<Socket>, destination: &mut [u8]) -> io::Result<usize> {
+    if let Poll::Ready(result) = futures::poll!(std::pin::pin!(stream.read(destination))) {
+        return result;
+    }
+    stream.get_ref().access_stream(|stream| stream.set_low_watermark(destination.len().min(MAX_WATERMARK_BYTES)));
+    let result = tokio::time::timeout(WATERMARK_TIMEOUT, stream.read(destination)).await;
+    stream.get_ref().access_stream(|stream| stream.set_low_watermark(1));
+    match result {
+        Ok(result) => result,
+        Err(_) => stream.read(destination).await,
+    }
+}
+
 /// Fills `destination` with the next bytes of the socket, and counts them as `activity`.
 async fn read_exact(
     stream: &mut BufReader<Socket>,
@@ -240,7 +261,10 @@ async fn read_exact(
     mut destination: &mut [u8],
 ) -> Result<(), TransportError> {
     while !destination.is_empty() {
-        let length = stream.read(destination).await?;
+        let length = match destination.len() {
+            ..MIN_WATERMARK_BYTES => stream.read(destination).await?,
+            _ => read_with_watermark(stream, destination).await?,
+        };
         if length == 0 {
             return Err(TransportError::Disconnected);
         }
