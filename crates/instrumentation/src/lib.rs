@@ -43,6 +43,10 @@ pub enum Safeguard {
     DivergedCopyRetention,
     /// A store verifies the payloads that the watermarks of its directories do not confirm.
     DirectoryWatermark,
+    /// A store keeps its journal and its snapshot in two directories.
+    IndexMirror,
+    /// The payloads that a failed directory has not synced are written to another one before their commits count.
+    PayloadRelocation,
     /// A store never writes to a sector that has a payload which may be saved.
     SectorPadding,
     /// A member of a service keeps a second copy of each database's header.

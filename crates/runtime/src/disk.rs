@@ -55,6 +55,10 @@ pub trait Disk: Send + Sync + std::fmt::Debug {
     fn open_direct_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
         self.open_file(name)
     }
+    /// Opens the file `name` for reading, also on a read-only file system.
+    fn open_existing_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
+        self.open_file(name)
+    }
     /// Returns the names of all files, sorted.
     fn list_files(&self) -> io::Result<Vec<String>>;
     /// Renames a file atomically, replacing `new_name`.
@@ -76,6 +80,10 @@ pub trait Disk: Send + Sync + std::fmt::Debug {
     /// Returns whether the files are in memory, so that no operation waits for a device.
     fn is_in_memory(&self) -> bool {
         false
+    }
+    /// Returns the time that a simulated disk hangs before its next operation, because it cannot block its thread.
+    fn get_simulated_delay(&self) -> Option<Duration> {
+        None
     }
     /// Returns a number that is equal for disks that share their free space, or `None` if this disk shares none.
     fn get_file_system_id(&self) -> Option<u64> {
@@ -141,7 +149,11 @@ impl DirectoryDisk {
             fs::TryLockError::Error(error) => add_path(error),
         })?;
         let device_id = directory.metadata().map_err(add_path)?.dev();
-        open_ancestors(&path, device_id).try_for_each(|ancestor| ancestor?.sync_all()).map_err(add_path)?;
+        match open_ancestors(&path, device_id).try_for_each(|ancestor| ancestor?.sync_all()) {
+            // Its files can still be read.
+            Err(error) if error.kind() == io::ErrorKind::ReadOnlyFilesystem => {}
+            result => result.map_err(add_path)?,
+        }
         let is_in_memory =
             rustix::fs::fstatfs(&directory).map_err(|error| add_path(error.into()))?.f_type == TMPFS_TYPE;
         let file_system_id = identify_free_space(&directory, find_mount_point(&path, device_id)).map_err(add_path)?;
@@ -185,6 +197,11 @@ impl Disk for DirectoryDisk {
             Err(error) if error.kind() == io::ErrorKind::InvalidInput => self.open_file(name),
             result => result,
         }
+    }
+
+    fn open_existing_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
+        let path = self.path.join(name);
+        Ok(Arc::new(LocalFile { file: wait_for_descriptor(|| File::open(&path))?, is_in_memory: self.is_in_memory }))
     }
 
     fn list_files(&self) -> io::Result<Vec<String>> {

@@ -21,6 +21,7 @@ mod read_threads;
 mod resolver;
 mod task;
 mod throttled_disk;
+mod unavailable_disk;
 mod zero_copy;
 
 pub use backoff::Backoff;
@@ -41,3 +42,4 @@ pub use task::{
     Executor, Task, Workers, block_thread_while, run_blocking, spawn, spawn_isolated, spawn_on_host, spawn_owned,
 };
 pub use throttled_disk::ThrottledDisk;
+pub use unavailable_disk::UnavailableDisk;

@@ -59,6 +59,10 @@ impl Disk for ThrottledDisk {
         Ok(Arc::new(ThrottledFile { file: self.disk.open_direct_file(name)?, throttle: self.throttle.clone() }))
     }
 
+    fn open_existing_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
+        Ok(Arc::new(ThrottledFile { file: self.disk.open_existing_file(name)?, throttle: self.throttle.clone() }))
+    }
+
     fn list_files(&self) -> io::Result<Vec<String>> {
         self.disk.list_files()
     }

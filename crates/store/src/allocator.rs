@@ -1,5 +1,7 @@
 //! Space accounting, and the assignment of payloads to directories, lanes and segments. It performs no I/O.
 
+mod directories;
+
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
@@ -7,8 +9,8 @@ use std::sync::{Arc, Weak};
 use bytes::Bytes;
 use epochfs_types::MAX_EXTENT_BYTES;
 
+pub(crate) use self::directories::count_lanes_per_directory;
 use crate::lane::Lane;
-use crate::log::{Stream, count_file_system_shares, is_same_file_system};
 use crate::options::Geometry;
 use crate::segment::{IoMode, Segment, SegmentFiles, SegmentId};
 
@@ -21,7 +23,7 @@ const MAX_SHARING_BYTES: u64 = 64 << 10;
 
 /// A payload leaves its scheduled directory only for one whose queue is this much shorter.
 const MIN_DIVERSION_BYTES: u64 = 256 << 10;
-/// The first directory's queue counts this many times, because every journal write waits behind it.
+/// The queue of a directory with the journal counts this many times, because every journal write waits behind it.
 const JOURNAL_BACKLOG_FACTOR: u64 = 2;
 
 /// The class of payloads that a lane takes, and how it writes them. Compacted payloads share the lanes of copied ones.
@@ -111,19 +113,28 @@ struct Directory {
     virtual_time: f64,
     /// Number of directories on its file system, each of which counts an equal share of the free space.
     share_count: u64,
-    /// Whether its file system has the first directory, and therefore the journal and the snapshots.
-    holds_index: bool,
+    /// Its share of the file system's size.
+    total_bytes: u64,
+    /// Whether it takes payloads. Otherwise neither its space nor its used bytes count.
+    is_active: bool,
+    /// The first of the directories on its file system that have the journal and the snapshots, and their number.
+    index_group: Option<(usize, u64)>,
 }
 
 impl Directory {
+    fn holds_index(&self) -> bool {
+        self.index_group.is_some()
+    }
+
     /// Returns its share of `index_reserve_bytes`.
     fn get_index_share(&self, index_reserve_bytes: u64) -> i64 {
-        if self.holds_index { (index_reserve_bytes / self.share_count) as i64 } else { 0 }
+        self.index_group.map_or(0, |(_, mirror_count)| (index_reserve_bytes * mirror_count / self.share_count) as i64)
     }
 
     /// Returns the bytes that payloads can take. They are negative if the index lacks a part of its reserve.
     fn get_balance_bytes(&self, index_reserve_bytes: u64) -> i64 {
-        self.pool_bytes as i64 + self.file_system_bytes - self.get_index_share(index_reserve_bytes)
+        let balance_bytes = self.pool_bytes as i64 + self.file_system_bytes - self.get_index_share(index_reserve_bytes);
+        if self.is_active { balance_bytes } else { 0 }
     }
 
     fn get_free_bytes(&self, index_reserve_bytes: u64) -> u64 {
@@ -158,6 +169,8 @@ pub(crate) struct Allocator {
     geometry: Geometry,
     files: Arc<SegmentFiles>,
     directories: Vec<Directory>,
+    /// The directories that have the journal and the snapshots.
+    mirror_indexes: Vec<usize>,
     /// For each directory, `writer_count` lanes of each of the [`LANE_KINDS`].
     pub lanes: Vec<Lane>,
     /// For each of the [`LANE_KINDS`], the lane that took the last payload.
@@ -167,7 +180,7 @@ pub(crate) struct Allocator {
     pub segments: BTreeMap<SegmentId, SegmentState>,
     /// Sum of `used_bytes` in `segments`.
     used_bytes: u64,
-    /// The part of `used_bytes` that is on the first directory's file system.
+    /// The part of `used_bytes` that is on the file systems of `mirror_indexes`.
     index_disk_used_bytes: u64,
     next_segment_number: u64,
     /// Number of payloads that were allocated since the start.
@@ -186,42 +199,23 @@ pub(crate) struct Allocator {
 }
 
 impl Allocator {
-    /// `segments` are the existing segments, with their file lengths.
+    /// `segments` are the existing segments, with their file lengths. [`Self::update_directories`] must follow.
     pub fn new(geometry: Geometry, files: &Arc<SegmentFiles>, segments: &[(Arc<Segment>, u64)]) -> Self {
         let create_state = |(segment, length): &(Arc<Segment>, u64)| {
             (segment.id, SegmentState { segment: Arc::downgrade(segment), used_bytes: *length, reused_bytes: 0 })
-        };
-        let lane_kinds =
-            (0..files.disks.len()).flat_map(|directory_index| LANE_KINDS.map(|kind| (directory_index, kind)));
-        let create_lane = |(directory_index, (class, mode))| {
-            let stream =
-                if class == PayloadClass::Fragment { Stream::Fragments { directory_index } } else { Stream::Records };
-            Lane::new(mode, stream, geometry.sector_bytes)
-        };
-        let create_directory = |disk| Directory {
-            share_count: count_file_system_shares(&files.disks, disk),
-            holds_index: is_same_file_system(&files.disks[0], disk),
-            ..Directory::default()
         };
         let short_segments = segments.iter().filter(|(segment, length)| segment.get_live_bytes() > *length);
         Self {
             geometry,
             files: files.clone(),
-            directories: files.disks.iter().map(create_directory).collect(),
-            lanes: lane_kinds
-                .flat_map(|kind| std::iter::repeat_n(kind, geometry.writer_count))
-                .map(create_lane)
-                .collect(),
+            directories: Vec::new(),
+            mirror_indexes: Vec::new(),
+            lanes: Vec::new(),
             last_lane_indexes: Default::default(),
-            sync_positions: vec![0; files.disks.len() + 1],
+            sync_positions: Vec::new(),
             segments: segments.iter().map(create_state).collect(),
-            used_bytes: segments.iter().map(|(_, length)| length).sum(),
-            index_disk_used_bytes: (segments.iter())
-                .filter(|(segment, _)| {
-                    is_same_file_system(&files.disks[0], &files.disks[usize::from(segment.id.directory_index)])
-                })
-                .map(|(_, length)| length)
-                .sum(),
+            used_bytes: 0,
+            index_disk_used_bytes: 0,
             next_segment_number: segments.iter().map(|(segment, _)| segment.id.number + 1).max().unwrap_or(0),
             allocation_count: 0,
             stalled_write_count: 0,
@@ -242,8 +236,10 @@ impl Allocator {
                 .map(|counter| counter.load(Ordering::Relaxed));
         let unavailable_bytes = self.geometry.reserve_bytes + reserved_bytes;
         let overrun_bytes = self.geometry.reserve_bytes - self.geometry.compaction_reserve_bytes;
-        let mut available_bytes = free_bytes.saturating_sub(unavailable_bytes);
-        let mut attainable_bytes = (free_bytes + reclaimable_bytes).saturating_sub(unavailable_bytes);
+        // New payloads leave room for those of the directories that are not active.
+        let committed_bytes = unavailable_bytes + self.get_leaving_bytes();
+        let mut available_bytes = free_bytes.saturating_sub(committed_bytes);
+        let mut attainable_bytes = (free_bytes + reclaimable_bytes).saturating_sub(committed_bytes);
         // The reserve includes two journals, so one may be missing while compaction moves payloads away.
         let excess_deficit_bytes = self.get_index_deficit_bytes().saturating_sub(self.geometry.journal_bytes);
         if excess_deficit_bytes > 0 {
@@ -254,7 +250,7 @@ impl Allocator {
         }
         let max_payload_bytes = Some(self.get_max_payload_bytes()).filter(|bytes| *bytes < MAX_EXTENT_BYTES);
         Usage {
-            capacity_bytes: self.geometry.capacity_bytes.min(self.geometry.total_bytes),
+            capacity_bytes: self.get_capacity_bytes().min(self.get_total_bytes()),
             stored_bytes: self.files.get_live_bytes().saturating_sub(fragment_bytes) + reserved_bytes,
             reserved_bytes,
             overcommitted_bytes: unavailable_bytes.saturating_sub(free_bytes + reclaimable_bytes).min(reserved_bytes),
@@ -275,7 +271,7 @@ impl Allocator {
         }
         let index_reserve_bytes = self.get_index_reserve_bytes();
         let balance_bytes: i64 = self.directories.iter().map(|item| item.get_balance_bytes(index_reserve_bytes)).sum();
-        let capacity_bytes = self.geometry.capacity_bytes.saturating_sub(self.used_bytes + self.get_index_bytes());
+        let capacity_bytes = self.get_capacity_bytes().saturating_sub(self.used_bytes + self.get_index_bytes());
         capacity_bytes.min(balance_bytes.max(0) as u64).saturating_sub(self.missing_bytes)
     }
 
@@ -284,7 +280,7 @@ impl Allocator {
         2 * self.geometry.journal_bytes + self.files.get_payload_count() * INDEX_BYTES_PER_PAYLOAD
     }
 
-    /// Returns the bytes that must stay free in the first directory, for the journal and the next snapshot.
+    /// Returns the bytes that must stay free for each mirror, for the journal and the next snapshot.
     fn get_index_reserve_bytes(&self) -> u64 {
         // Groups, tombstones, descriptors and checksums are no payloads, and a journal can reach a quarter of a snapshot.
         let snapshot_bytes = self.snapshot_size.file_bytes * 3 / 2;
@@ -293,8 +289,14 @@ impl Allocator {
 
     /// Returns the part of [`Self::get_index_reserve_bytes`] that is not free.
     pub fn get_index_deficit_bytes(&self) -> u64 {
+        self.mirror_indexes.iter().map(|index| self.get_group_deficit_bytes(*index)).sum()
+    }
+
+    /// Like [`Self::get_index_deficit_bytes`], for the file system whose first mirror has `mirror_index`.
+    fn get_group_deficit_bytes(&self, mirror_index: usize) -> u64 {
         let index_reserve_bytes = self.get_index_reserve_bytes();
-        let directories = self.directories.iter().filter(|directory| directory.holds_index);
+        let is_in_group = |directory: &&Directory| directory.index_group.is_some_and(|(index, _)| index == mirror_index);
+        let directories = self.directories.iter().filter(is_in_group);
         (-directories.map(|directory| directory.get_balance_bytes(index_reserve_bytes)).sum::<i64>()).max(0) as u64
     }
 
@@ -317,8 +319,10 @@ impl Allocator {
             return Vec::new();
         }
         let get_live_bytes = |state: &SegmentState| state.segment.upgrade().map_or(0, |item| item.get_live_bytes());
+        let lacks_reserve = |item: &Directory| item.index_group.is_some_and(|(index, _)| self.get_group_deficit_bytes(index) > 0);
+        let has_deficit = Vec::from_iter(self.directories.iter().map(lacks_reserve));
         let mut segments: Vec<_> = (self.segments.iter())
-            .filter(|(id, state)| self.directories[usize::from(id.directory_index)].holds_index && state.used_bytes > 0)
+            .filter(|(id, state)| has_deficit[usize::from(id.directory_index)] && state.used_bytes > 0)
             .map(|(id, state)| (*id, get_live_bytes(state), state.used_bytes))
             .collect();
         segments.sort_by_key(|(_, live_bytes, used_bytes)| live_bytes * 1024 / used_bytes);
@@ -382,25 +386,19 @@ impl Allocator {
 
     /// Returns the used bytes that no payload occupies.
     pub fn get_garbage_bytes(&self) -> u64 {
-        (self.used_bytes + self.missing_bytes).saturating_sub(self.files.get_live_bytes())
+        (self.used_bytes + self.missing_bytes + self.get_leaving_bytes()).saturating_sub(self.files.get_live_bytes())
     }
 
     /// Ends the reservation of the missing payloads that were repaired or removed.
     pub fn update_missing_bytes(&mut self) {
         self.missing_bytes = 0;
         self.short_segments.retain(|segment_id| {
-            let Some(state) = self.segments.get(segment_id) else { return false };
+            let is_active = self.directories[usize::from(segment_id.directory_index)].is_active;
+            let Some(state) = self.segments.get(segment_id).filter(|_| is_active) else { return false };
             let live_bytes = state.segment.upgrade().map_or(0, |segment| segment.get_live_bytes());
             self.missing_bytes += live_bytes.saturating_sub(state.used_bytes);
             live_bytes > state.used_bytes
         });
-    }
-
-    /// Records the free space that each directory's file system has reported.
-    pub fn set_file_system_bytes(&mut self, available_bytes: &[u64]) {
-        for (directory, &bytes) in self.directories.iter_mut().zip(available_bytes) {
-            directory.file_system_bytes = bytes.min(1 << 54) as i64 - directory.queued_bytes as i64;
-        }
     }
 
     /// Queues `payload`, which has `position` in its stream, for writing.
@@ -430,7 +428,7 @@ impl Allocator {
         self.allocation_count += 1;
         state.used_bytes += added_bytes;
         self.used_bytes += added_bytes;
-        self.index_disk_used_bytes += if self.directories[directory_index].holds_index { added_bytes } else { 0 };
+        self.index_disk_used_bytes += if self.directories[directory_index].holds_index() { added_bytes } else { 0 };
         self.directories[directory_index].queued_bytes += length;
         self.directories[directory_index].file_system_bytes -= added_bytes as i64;
         segment.unwritten_payloads.lock().push_back((offset as u32, payload));
@@ -439,7 +437,7 @@ impl Allocator {
     }
 
     pub fn get_directory_index(&self, lane_index: usize) -> usize {
-        lane_index / (LANE_KINDS.len() * self.geometry.writer_count)
+        lane_index / count_lanes_per_directory(&self.geometry)
     }
 
     /// Returns the lane of the previous payload of a kind, if one of `length` can share its sector and saves padding.
@@ -470,7 +468,7 @@ impl Allocator {
         let get_free_bytes = |index: usize| self.directories[index].get_free_bytes(index_reserve_bytes);
         let min_free_bytes = (get_free_bytes(scheduled_index) / 2).max(self.geometry.reserve_bytes + length);
         let get_backlog = |index: &usize| {
-            self.directories[*index].queued_bytes * if *index == 0 { JOURNAL_BACKLOG_FACTOR } else { 1 }
+            self.directories[*index].queued_bytes * if self.mirror_indexes.contains(index) { JOURNAL_BACKLOG_FACTOR } else { 1 }
         };
         let alternatives = (0..self.directories.len()).rev().filter(|index| get_free_bytes(*index) >= min_free_bytes);
         let is_shorter = |index: &usize| get_backlog(index) + MIN_DIVERSION_BYTES <= get_backlog(&scheduled_index);
@@ -486,7 +484,7 @@ impl Allocator {
         // A write that waits for space would hold back every later record, also that of a deletion.
         let min_free_bytes = length.min(self.get_max_payload_bytes());
         let has_room = |(_, directory): &(usize, &Directory)| {
-            directory.get_free_bytes(index_reserve_bytes) * directory.share_count >= min_free_bytes
+            directory.is_active && directory.get_free_bytes(index_reserve_bytes) * directory.share_count >= min_free_bytes
         };
         let (directory_index, next_time) = (self.directories.iter().enumerate().filter(has_room).map(get_next_time))
             .min_by(|(_, first_time), (_, second_time)| first_time.total_cmp(second_time))
@@ -534,10 +532,12 @@ impl Allocator {
             let state = self.segments.remove(segment_id).expect("a retired segment has a state");
             self.used_bytes -= state.used_bytes;
             let directory = &mut self.directories[usize::from(segment_id.directory_index)];
-            self.index_disk_used_bytes -= if directory.holds_index { state.used_bytes } else { 0 };
+            self.index_disk_used_bytes -= if directory.holds_index() { state.used_bytes } else { 0 };
             let file_bytes = state.used_bytes.max(state.reused_bytes);
-            directory.pool.push((*segment_id, file_bytes));
-            directory.pool_bytes += file_bytes;
+            if self.files.get_directory(*segment_id).is_writable() {
+                directory.pool.push((*segment_id, file_bytes));
+                directory.pool_bytes += file_bytes;
+            }
         }
     }
 
@@ -555,7 +555,7 @@ impl Allocator {
         };
         let directory = (self.directories.iter_mut())
             .filter(|directory| !directory.pool.is_empty())
-            .find(|directory| is_idle || is_stalled || directory.pool_bytes > get_limit(directory))?;
+            .find(|directory| is_idle || is_stalled || !directory.is_active || directory.pool_bytes > get_limit(directory))?;
         let (segment_id, file_bytes) = directory.pool.pop()?;
         directory.pool_bytes -= file_bytes;
         directory.file_system_bytes += file_bytes as i64;

@@ -3,7 +3,7 @@
 //! Payloads are copied with their original checksums and without verification. A corrupt payload thus stays
 //! detectable and does not stop compaction.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,7 +13,7 @@ use epochfs_types::{FragmentKey, GroupIndex, MAX_EXTENT_BYTES, compute_checksums
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::allocator::{Allocator, PayloadClass, Pressure};
-use crate::extent::UnwrittenExtent;
+use crate::extent::{Location, UnwrittenExtent};
 use crate::log::Log;
 use crate::options::Geometry;
 use crate::segment::SegmentId;
@@ -39,12 +39,12 @@ const YIELD_INTERVAL: Duration = Duration::from_millis(20);
 const MAX_YIELD_COUNT: usize = 25;
 
 /// A payload in a segment that is being compacted.
-enum LivePayload {
+pub(crate) enum LivePayload {
     Extent(LiveExtent),
     Fragment { key: FragmentKey, length: u64 },
 }
 
-struct LiveExtent {
+pub(crate) struct LiveExtent {
     group: GroupIndex,
     extent: StoredExtent,
     is_staged: bool,
@@ -132,8 +132,9 @@ pub(crate) async fn compact_segments<M: GroupMetadata>(shared: Arc<Shared<M>>) -
         if segment_ids.is_empty() {
             timeout(IDLE_INTERVAL, shared.log.compaction_signal.notified()).await.ok();
         } else {
-            let (scanned_shared, scanned_ids) = (shared.clone(), segment_ids.clone());
-            let mut live_payloads = run_blocking(move || find_live_payloads(&scanned_shared, &scanned_ids)).await;
+            let (scanned_shared, scanned_ids) = (shared.clone(), BTreeSet::from_iter(segment_ids.clone()));
+            let scan = move || find_live_payloads(&scanned_shared, |location| scanned_ids.contains(&location.segment.id));
+            let mut live_payloads = run_blocking(scan).await;
             for segment_id in segment_ids {
                 let live_payloads = live_payloads.remove(&segment_id).unwrap_or_default();
                 if !compact_segment(&shared, segment_id, live_payloads).await? {
@@ -148,24 +149,25 @@ pub(crate) async fn compact_segments<M: GroupMetadata>(shared: Arc<Shared<M>>) -
     }
 }
 
-fn find_live_payloads<M: GroupMetadata>(
+/// Returns the payloads whose locations `is_selected` accepts, by segment.
+pub(crate) fn find_live_payloads<M: GroupMetadata>(
     shared: &Shared<M>,
-    segment_ids: &[SegmentId],
+    is_selected: impl Fn(&Location) -> bool,
 ) -> BTreeMap<SegmentId, Vec<LivePayload>> {
-    let mut live_payloads: BTreeMap<_, _> = segment_ids.iter().map(|&id| (id, Vec::new())).collect();
+    let mut live_payloads = BTreeMap::<_, Vec<_>>::new();
     for (group, _) in shared.groups.list_groups() {
         let guard = shared.lock_group(group);
-        for (key, fragment) in &guard.state.fragments.0 {
-            if let Some(list) = live_payloads.get_mut(&fragment.get_location().segment.id) {
-                list.push(LivePayload::Fragment { key: *key, length: fragment.get_location().length.into() });
-            }
+        for (key, fragment) in guard.state.fragments.0.iter().filter(|(_, item)| is_selected(item.get_location())) {
+            let Location { segment, length, .. } = fragment.get_location();
+            live_payloads.entry(segment.id).or_default().push(LivePayload::Fragment { key: *key, length: (*length).into() });
         }
         for (extents, is_staged) in
             [(guard.state.index.get_extents(), false), (guard.state.index.get_staged_extents(), true)]
         {
             for extent in extents {
-                if let Some(list) = extent.get_segment_id().and_then(|id| live_payloads.get_mut(&id)) {
-                    list.push(LivePayload::Extent(LiveExtent { group, extent: extent.clone(), is_staged }));
+                if let Some(location) = extent.lock_location().filter(|location| is_selected(location)) {
+                    let payload = LivePayload::Extent(LiveExtent { group, extent: extent.clone(), is_staged });
+                    live_payloads.entry(location.segment.id).or_default().push(payload);
                 }
             }
         }
@@ -179,14 +181,18 @@ async fn compact_segment<M: GroupMetadata>(
     segment_id: SegmentId,
     mut live_payloads: Vec<LivePayload>,
 ) -> Result<bool, StoreError> {
-    let mut is_complete = !live_payloads.is_empty();
+    let (mut is_complete, directory) = (!live_payloads.is_empty(), shared.log.files.get_directory(segment_id));
     while !live_payloads.is_empty() {
         let start_time = Instant::now();
         let batch_shared = shared.clone();
-        let is_batch_complete;
-        (is_batch_complete, live_payloads) =
-            run_blocking(move || (move_batch(&batch_shared, segment_id, &mut live_payloads), live_payloads)).await;
-        is_complete &= is_batch_complete;
+        let batch = move || (move_batch(&batch_shared, segment_id, &mut live_payloads, u64::MAX), live_payloads);
+        let errors;
+        (errors, live_payloads) = tokio::select! {
+            biased;
+            result = run_blocking(batch) => result,
+            () = directory.wait_for_condition(|condition| !condition.state.is_writable()) => return Ok(false),
+        };
+        is_complete &= errors.is_empty();
         shared.log.sync_all().await?;
         yield_to_commits(&shared.log, start_time.elapsed() * PAUSE_FACTOR).await;
     }
@@ -195,7 +201,7 @@ async fn compact_segment<M: GroupMetadata>(
 }
 
 /// Pauses for `min_pause`, and then while others commit. A shortage of space ends the pause.
-async fn yield_to_commits(log: &Log, min_pause: Duration) {
+pub(crate) async fn yield_to_commits(log: &Log, min_pause: Duration) {
     for pause in [min_pause].into_iter().chain([YIELD_INTERVAL; MAX_YIELD_COUNT]) {
         if get_pressure(log) != Pressure::Plentiful {
             return;
@@ -208,12 +214,15 @@ async fn yield_to_commits(log: &Log, min_pause: Duration) {
     }
 }
 
-/// Removes some of `live_payloads` and moves their payloads. Returns whether all of those were moved.
-fn move_batch<M: GroupMetadata>(
+/// Removes some of `live_payloads` and moves up to `max_bytes` of their payloads. Returns the errors of the others.
+///
+/// Unreadable payloads of a directory that is not active are reported as missing.
+pub(crate) fn move_batch<M: GroupMetadata>(
     shared: &Shared<M>,
     segment_id: SegmentId,
     live_payloads: &mut Vec<LivePayload>,
-) -> bool {
+    max_bytes: u64,
+) -> Vec<StoreError> {
     let (mut errors, mut copies, mut moved_bytes) = (Vec::new(), Vec::new(), 0);
     let end_time = (get_pressure(&shared.log) == Pressure::Plentiful).then(|| Instant::now() + MAX_BATCH_TIME);
     for live_payload in std::iter::from_fn(|| live_payloads.pop()).take(MAX_BATCH_EXTENT_COUNT) {
@@ -221,13 +230,19 @@ fn move_batch<M: GroupMetadata>(
             LivePayload::Extent(live) => {
                 moved_bytes += live.extent.get_extent().length;
                 match read_extent(shared, segment_id, &live.extent) {
+                    Ok(Some(_)) if moved_bytes > max_bytes => errors.push(StoreError::Full),
                     Ok(copy) => copies.extend(copy.map(|copy| (live, copy))),
-                    Err(error) => errors.push(error),
+                    Err(error) => {
+                        if !shared.log.files.get_directory(segment_id).is_active() {
+                            shared.watermarks.report_missing_extent(live.group, live.extent.get_extent());
+                        }
+                        errors.push(error);
+                    }
                 }
             }
             LivePayload::Fragment { key, length } => {
                 moved_bytes += length;
-                errors.extend(shared.move_fragment(&key, segment_id).err());
+                errors.extend(shared.move_fragment(&key, segment_id, moved_bytes <= max_bytes).err());
             }
         }
         let is_overdue = moved_bytes >= MIN_BATCH_BYTES && end_time.is_some_and(|time| Instant::now() >= time);
@@ -241,7 +256,7 @@ fn move_batch<M: GroupMetadata>(
         record_coverage("store_compaction_skipped_extent");
         tracing::debug!(%error, ?segment_id, "compaction cannot move a payload");
     }
-    errors.is_empty()
+    errors
 }
 
 /// Returns a copy of `stored`, unless its payload is outside `segment_id`. It may block.
@@ -256,7 +271,7 @@ fn read_extent<M: GroupMetadata>(
     let payload = location.read_unverified(shared.log.geometry.select_io_mode(location.length.into()))?;
     let extent = stored.get_extent();
     // Recovery looks for a missing payload only in the segment in which it first found it missing.
-    if shared.watermarks.is_damaged(segment_id)
+    if (shared.watermarks.is_damaged(segment_id) || !location.segment.directory.is_writable())
         && compute_checksums(extent.offset - u64::from(location.head_bytes), &payload) != location.checksums
     {
         return Err(StoreError::Corrupt { extent, reason: "its payload is not repaired yet".to_owned() });

@@ -48,6 +48,12 @@ pub enum StoreError {
         /// What is wrong with it.
         reason: String,
     },
+    /// The directories that have the journal have failed together.
+    #[error("every data directory that has the store's index has failed")]
+    IndexLost,
+    /// A start, or a change of the directories, is not possible. The text names the cause and the remedy.
+    #[error("{0}")]
+    Refused(String),
     /// The configured directories are not those that the store was formatted with.
     #[error("data directory {directory} {reason}")]
     WrongDirectory {
@@ -61,6 +67,28 @@ pub enum StoreError {
 impl StoreError {
     pub(crate) fn from_io(operation: &'static str, path: String, error: &io::Error) -> Self {
         Self::Io { operation, path, kind: error.kind(), message: error.to_string() }
+    }
+
+    pub(crate) fn is_io(&self) -> bool {
+        matches!(self, Self::Io { .. })
+    }
+
+    /// Returns whether the directory in which an operation has returned this error has failed.
+    pub(crate) fn is_directory_failure(&self) -> bool {
+        matches!(self, Self::Io { .. } | Self::Damaged { .. }) && !self.is_out_of_space()
+    }
+
+    /// Returns whether the move of a payload has failed at its source.
+    pub(crate) fn is_unreadable_payload(&self) -> bool {
+        matches!(self, Self::Io { .. } | Self::Damaged { .. } | Self::Corrupt { .. })
+    }
+
+    /// Returns the message without a remedy.
+    pub(crate) fn describe_cause(&self) -> String {
+        match self {
+            Self::Damaged { path, reason } => format!("{path} is damaged: {reason}"),
+            error => error.to_string(),
+        }
     }
 
     /// Returns whether the file system had no space for a write. A failed sync never counts: it may have lost data.
@@ -99,6 +127,10 @@ pub(crate) fn list_files(disk: &dyn Disk) -> Result<Vec<String>, StoreError> {
     FilePath(disk, "").check_io("list", disk.list_files())
 }
 
+/// It succeeds if the file is missing.
 pub(crate) fn remove_file(disk: &dyn Disk, name: &str) -> Result<(), StoreError> {
-    FilePath(disk, name).check_io("remove", disk.remove_file(name))
+    match disk.remove_file(name) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        result => FilePath(disk, name).check_io("remove", result),
+    }
 }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::{self, AtomicU64};
 
 use bytes::Bytes;
-use epochfs_runtime::{record_coverage, run_blocking};
+use epochfs_runtime::record_coverage;
 use epochfs_types::{
     BLOCK_SIZE_BYTES, Checksums, Descriptor, Extent, ExtentKind, MAX_EXTENT_BYTES, MAX_FILE_SIZE_BYTES, Version,
     compute_checksums,
@@ -174,6 +174,11 @@ impl Location {
         }
     }
 
+    /// Returns whether the bytes have not been synced yet, and are still in memory.
+    pub fn is_in_memory(&self) -> bool {
+        self.segment.find_unwritten_bytes(self.segment_offset, self.length as usize).is_some()
+    }
+
     /// Returns the bytes without verifying them. It may block.
     pub fn read_unverified(&self, mode: IoMode) -> Result<Bytes, StoreError> {
         self.segment.read_bytes(self.segment_offset, self.length as usize, mode)
@@ -197,18 +202,27 @@ impl Location {
     /// Reads and verifies this location, which was selected for `range`, and returns the bytes within `range`.
     pub async fn read_verified(self, range: Range<u64>, mode: IoMode) -> Result<Bytes, String> {
         let read_cached = || self.segment.try_read_cached(self.segment_offset, self.length as usize);
-        match (mode == IoMode::Buffered).then(read_cached).flatten() {
+        let read_unsynced = || self.segment.find_unwritten_bytes(self.segment_offset, self.length as usize);
+        match if mode == IoMode::Buffered { read_cached() } else { read_unsynced() } {
             Some(bytes) => self.verify_bytes(bytes, range),
             None => {
-                let Segment { id, files, .. } = &*self.segment;
-                let permit = files.acquire_read_permit(*id).await;
-                let operation = files.activity.start_operation(id.directory_index.into(), OperationKind::Read);
-                run_blocking(move || {
-                    let _guards = (permit, operation);
-                    let bytes = self.read_unverified(mode).map_err(|error| error.to_string())?;
-                    self.verify_bytes(bytes, range)
-                })
-                .await
+                let (directory, path) = (self.segment.directory.clone(), (self.segment.files.clone(), self.segment.id));
+                let read = async {
+                    let permit = directory.read_permits.clone().acquire_owned().await;
+                    let read = move |_: &_, _: &_| {
+                        let _permit = permit;
+                        let bytes = self.read_unverified(mode).map_err(|error| error.to_string())?;
+                        self.verify_bytes(bytes, range)
+                    };
+                    directory.run_operation(OperationKind::Read, false, read).await
+                };
+                tokio::select! {
+                    biased;
+                    () = directory.wait_for_condition(|condition| condition.is_hung) => {
+                        Err(format!("the disk of {} hangs", path.0.get_path(path.1)))
+                    }
+                    result = read => result,
+                }
             }
         }
     }
@@ -355,7 +369,7 @@ impl StoredExtent {
         ExtentRecord { extent: self.0.extent, payload }
     }
 
-    fn lock_location(&self) -> Option<MutexGuard<'_, Location>> {
+    pub(crate) fn lock_location(&self) -> Option<MutexGuard<'_, Location>> {
         match &self.0.payload {
             StoredPayload::Local(location) => Some(location.lock()),
             StoredPayload::Zeros | StoredPayload::Coded(..) => None,

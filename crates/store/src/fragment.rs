@@ -85,6 +85,12 @@ impl Fragment {
         was_valid
     }
 
+    /// Records that all of it has been read and verified.
+    pub fn mark_valid(&mut self) {
+        let was_corrupt = std::mem::take(&mut self.is_corrupt);
+        self.location.segment.files.corrupt_fragment_count.fetch_sub(was_corrupt.into(), Ordering::Relaxed);
+    }
+
     /// Protects the fragment from the answers to all inventories that have begun. Its group must be locked.
     pub fn record_put(&mut self, events: &FragmentEvents) {
         (self.put_number, self.put_time) = (events.put_count.fetch_add(1, Ordering::SeqCst) + 1, Instant::now());

@@ -83,12 +83,14 @@ impl<M: GroupMetadata> Store<M> {
             let (location, lane_index) = state.allocate_location(position, payload, checksums, PayloadClass::Fragment);
             (Fragment::new(location), position, lane_index)
         };
-        log.lane_signals[lane_index].notify_one();
-        let directory_index = usize::from(fragment.get_location().segment.id.directory_index);
-        let mut receiver = log.synced_fragment_positions[directory_index].subscribe();
+        log.get_lane_signal(lane_index).notify_one();
+        let directory = fragment.get_location().segment.directory.clone();
+        let mut receiver = log.get_signals(directory.index).synced_fragment_position.subscribe();
         tokio::select! {
             biased;
             _ = receiver.wait_for(|synced_position| *synced_position >= position) => Ok(WrittenFragment(fragment)),
+            // The writer then uses another holder, as it does for a full one.
+            () = directory.wait_for_condition(|condition| !condition.state.is_writable()) => Err(StoreError::Full),
             error = self.run_until_failed() => Err(error),
         }
     }
@@ -234,7 +236,9 @@ impl<M: GroupMetadata> Shared<M> {
             && fragment.mark_corrupt()
         {
             record_coverage("store_corrupt_fragment");
-            tracing::warn!(group = %key.group, data_id = %key.data_id, reason, "cannot read a fragment");
+            if segment.directory.is_writable() {
+                tracing::warn!(group = %key.group, data_id = %key.data_id, reason, "cannot read a fragment");
+            }
             // An error means that the store has stopped.
             state.position = self.log_fragment(*key, fragment).unwrap_or(state.position);
             self.fragment_events.corruption_found.notify_one();
@@ -242,11 +246,22 @@ impl<M: GroupMetadata> Shared<M> {
     }
 
     /// Copies a fragment out of `segment_id`, for compaction. It may block.
-    pub fn move_fragment(&self, key: &FragmentKey, segment_id: SegmentId) -> Result<(), StoreError> {
+    pub fn move_fragment(&self, key: &FragmentKey, segment_id: SegmentId, may_copy: bool) -> Result<(), StoreError> {
         let Some(source) = self.find_location(key).filter(|source| source.segment.id == segment_id) else {
             return Ok(());
         };
-        let payload = source.read_unverified(self.log.geometry.get_fragment_io_mode())?;
+        let (directory, mode) = (&source.segment.directory, self.log.geometry.get_fragment_io_mode());
+        let is_verified = !directory.is_writable();
+        let payload = source.read_unverified(mode).and_then(|payload| {
+            let is_valid = !is_verified || compute_checksums(0, &payload) == source.checksums;
+            let path = self.log.files.get_path(segment_id);
+            if is_valid { Ok(payload) } else { Err(StoreError::Damaged { path, reason: "checksum mismatch".into() }) }
+        });
+        let payload = payload.inspect_err(|error| {
+            if !directory.is_active() {
+                self.mark_fragment_corrupt(key, &source.segment, &error.describe_cause());
+            }
+        })?;
         let state = &mut *self.lock_group(key.group).state;
         // The fragment may have been released, or put again, during the read.
         let is_unchanged =
@@ -257,7 +272,7 @@ impl<M: GroupMetadata> Shared<M> {
         };
         let mut log_state = self.log.state.lock();
         log_state.check_health()?;
-        if !log_state.allocator.has_space(source.length.into(), PayloadClass::Compacted) {
+        if !may_copy || !log_state.allocator.has_space(source.length.into(), PayloadClass::Compacted) {
             return Err(StoreError::Full);
         }
         let position = log_state.last_position + 1;
@@ -265,8 +280,12 @@ impl<M: GroupMetadata> Shared<M> {
             log_state.allocate_location(position, payload, source.checksums.clone(), PayloadClass::Compacted);
         record_coverage("store_fragment_moved");
         fragment.set_location(location);
+        if is_verified && fragment.is_corrupt() {
+            fragment.mark_valid();
+            self.fragment_events.corruption_found.notify_one();
+        }
         state.position = log_state.push_record(encode_value(&JournalRecord::PutFragment(fragment.to_record(*key)))).0;
-        self.log.lane_signals[lane_index].notify_one();
+        self.log.get_lane_signal(lane_index).notify_one();
         Ok(())
     }
 }

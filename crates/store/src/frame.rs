@@ -167,6 +167,7 @@ impl FrameFile {
 /// Reads the frames of a file in order, and repairs those that have only one valid copy.
 pub(crate) struct FrameReader {
     file: FrameFile,
+    is_read_only: bool,
     file_bytes: u64,
     buffer: Vec<u8>,
     buffer_offset: u64,
@@ -180,8 +181,26 @@ pub(crate) struct FrameReader {
 
 impl FrameReader {
     pub fn open(disk: &Arc<dyn Disk>, name: &str, salt: u64) -> Result<Self, StoreError> {
-        let file = FrameFile::open(disk, name, salt)?;
+        Self::new(FrameFile::open(disk, name, salt)?, false)
+    }
+
+    /// Returns the first body of the existing file `name`. It repairs the file only if that is writable.
+    pub fn read_first_frame(disk: &Arc<dyn Disk>, name: &str, salt: u64) -> Result<Option<Vec<u8>>, StoreError> {
+        let read_frame = |mut reader: Self| Ok(reader.read_frame()?.map(<[u8]>::to_vec));
+        Self::open(disk, name, salt).and_then(read_frame).or_else(|_| {
+            let file = FilePath(&**disk, name).check_io("open", disk.open_existing_file(name))?;
+            read_frame(Self::new(FrameFile { disk: disk.clone(), name: name.to_owned(), file, salt, offset: 0 }, true)?)
+        })
+    }
+
+    /// Returns the length of the frames that were read, and the checksum of the last one.
+    pub fn get_end(&self) -> (u64, Option<u32>) {
+        (self.file.offset, self.last_frame.as_ref().map(|(header, _)| header.body_checksum.get()))
+    }
+
+    fn new(file: FrameFile, is_read_only: bool) -> Result<Self, StoreError> {
         Ok(Self {
+            is_read_only,
             file_bytes: file.get_length()?,
             file,
             buffer: Vec::new(),
@@ -236,6 +255,9 @@ impl FrameReader {
 
     /// Overwrites the unreadable sectors and the invalid copies. Every frame must be known to have a valid copy.
     fn repair_file(&mut self) -> Result<(), StoreError> {
+        if self.is_read_only {
+            return Ok(());
+        }
         for (offset, error) in std::mem::take(&mut self.read_errors) {
             tracing::warn!(%error, offset, "overwriting an unreadable sector");
             // The write of a part of a sector would have to read the rest.

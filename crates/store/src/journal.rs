@@ -1,21 +1,22 @@
 //! The journal: numbered files whose frames hold consecutive records.
 //!
-//! The files are in the first directory. While that is full, they go to another one, because space is freed only after
-//! the record of a deletion or a compaction is synced.
+//! The files are in the directory of a [mirror](crate::mirrors), its *home*. While the only one is full, they go to another
+//! directory, because space is freed only after the record of a deletion or a compaction is synced.
 
 use std::cmp::Reverse;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 
-use epochfs_runtime::{Disk, IdentityRecord, record_coverage};
+use epochfs_runtime::{Disk, IdentityRecord, Safeguard, is_safeguard_enabled, record_coverage};
 use epochfs_types::FeatureVersion;
 
 use crate::StoreError;
 use crate::error::{FilePath, list_files, remove_file, sync_directory};
 use crate::frame::{FrameFile, FrameReader};
 use crate::label::{lower_format_versions, raise_format_version};
-use crate::log::{is_same_file_system, measure_space};
+use crate::log::measure_share;
 use crate::record::{JournalRecord, decode_value, encode_value};
+use crate::segment::SegmentFiles;
+use crate::snapshot::SNAPSHOT_NAME;
 
 const NAME_PREFIX: &str = "journal-";
 const IDENTITY_NAME: &str = "identity";
@@ -31,39 +32,53 @@ pub(crate) fn parse_file_name(name: &str) -> Option<u64> {
     name.strip_prefix(NAME_PREFIX)?.parse().ok().filter(|&number| get_file_name(number) == name)
 }
 
-/// Returns the record of the last journal file of the first directory, `disk`, which every commit changes.
-///
-/// The store rewrites the record when it starts another file, so check it before opening the store.
-pub fn find_identity_record(disk: &dyn Disk) -> std::io::Result<IdentityRecord<'_>> {
+/// Returns the record of the last journal file of the home `disk`, which every commit changes.
+fn find_identity_record(disk: &dyn Disk) -> std::io::Result<IdentityRecord<'_>> {
     let last_number = disk.list_files()?.iter().filter_map(|name| parse_file_name(name)).max();
     Ok(IdentityRecord { disk, record_name: IDENTITY_NAME, file_names: Vec::from_iter(last_number.map(get_file_name)) })
 }
 
+/// Makes the files of the home `disk` count as the originals.
+pub(crate) fn write_identity(disk: &dyn Disk) -> Result<(), StoreError> {
+    FilePath(disk, IDENTITY_NAME).check_io("write", find_identity_record(disk).and_then(|item| item.write_identities()))
+}
+
 /// After a failure, the record names another file, and so proves nothing.
 fn record_identity(disk: &dyn Disk) {
-    if let Err(error) = find_identity_record(disk).and_then(|record| record.write_identities()) {
-        tracing::warn!(%error, "cannot write {IDENTITY_NAME}; a copy is not detected until the next journal file");
+    if let Err(error) = write_identity(disk) {
+        tracing::warn!(%error, "a copy of the directory is not detected until the next journal file");
     }
+}
+
+/// Returns whether the home `disk` is a copy. Otherwise it renews the record, which may be missing or damaged.
+///
+/// A read error is no evidence of a copy, which the map service would count as one of the two tolerated failures.
+pub(crate) fn detect_directory_copy(disk: &dyn Disk) -> bool {
+    let is_copy = find_identity_record(disk).and_then(|record| record.is_copy()).unwrap_or_else(|error| {
+        tracing::warn!(%error, "cannot check whether the journal's directory is a copy");
+        !is_safeguard_enabled(Safeguard::CopyEvidence)
+    });
+    if !is_copy {
+        record_identity(disk);
+    }
+    is_copy
 }
 
 fn get_preallocation_bytes(journal_bytes: u64) -> u64 {
     (journal_bytes / 4).min(MAX_PREALLOCATION_BYTES)
 }
 
-/// Returns the number and the directory index of each journal file, in ascending order.
-fn list_journal_files(disks: &[Arc<dyn Disk>]) -> Result<Vec<(u64, usize)>, StoreError> {
-    let mut files = Vec::new();
-    for (directory_index, disk) in disks.iter().enumerate() {
-        files.extend(list_files(&**disk)?.iter().filter_map(|name| Some((parse_file_name(name)?, directory_index))));
-    }
-    files.sort_unstable();
-    Ok(files)
+/// Returns the number of each journal file, in ascending order.
+fn list_numbers(disk: &dyn Disk) -> Result<Vec<u64>, StoreError> {
+    Ok(list_files(disk)?.iter().filter_map(|name| parse_file_name(name)).collect())
 }
 
-/// Removes the journal files below `first_number`.
-pub(crate) fn remove_older_files(disks: &[Arc<dyn Disk>], first_number: u64) -> Result<(), StoreError> {
-    let mut older_files = list_journal_files(disks)?.into_iter().filter(|(number, _)| *number < first_number);
-    older_files.try_for_each(|(number, directory_index)| remove_file(&*disks[directory_index], &get_file_name(number)))
+/// Durably removes the files of a former mirror. Its snapshot goes first, so that the rest is never loaded.
+pub(crate) fn remove_index_files(disk: &Arc<dyn Disk>) -> Result<(), StoreError> {
+    let mut names = list_files(&**disk)?;
+    names.retain(|name| [SNAPSHOT_NAME, IDENTITY_NAME].contains(&name.as_str()) || parse_file_name(name).is_some());
+    names.iter().rev().try_for_each(|name| remove_file(&**disk, name))?;
+    if names.is_empty() { Ok(()) } else { sync_directory(&**disk) }
 }
 
 fn create_file(disk: &Arc<dyn Disk>, store_id: u64, number: u64) -> Result<FrameFile, StoreError> {
@@ -86,10 +101,39 @@ pub(crate) struct JournalStart {
     pub position: u64,
 }
 
-/// The last journal file, open for appending.
+/// The last journal file of a mirror, read to its end.
+pub(crate) struct JournalTail {
+    number: u64,
+    reader: FrameReader,
+}
+
+impl JournalTail {
+    /// Returns `None` if `disk` lacks a snapshot or a journal.
+    pub fn read_from(disk: &Arc<dyn Disk>, store_id: u64) -> Result<Option<Self>, StoreError> {
+        let has_snapshot = list_files(&**disk)?.iter().any(|name| name == SNAPSHOT_NAME);
+        let Some(number) = list_numbers(&**disk)?.pop().filter(|_| has_snapshot) else { return Ok(None) };
+        let mut reader = FrameReader::open(disk, &get_file_name(number), store_id.wrapping_add(number))?;
+        while reader.read_frame()?.is_some() {}
+        Ok(Some(Self { number, reader }))
+    }
+
+    /// Returns a value that is higher for a longer journal.
+    pub fn get_position(&self) -> (u64, u64) {
+        (self.number, self.reader.get_end().0)
+    }
+
+    pub fn is_equal(&self, other: &Self) -> bool {
+        (self.number, self.reader.get_end()) == (other.number, other.reader.get_end())
+    }
+}
+
+/// The last journal file of one mirror, open for appending.
 pub(crate) struct Journal {
-    disks: Vec<Arc<dyn Disk>>,
+    files: Arc<SegmentFiles>,
     store_id: u64,
+    pub home_index: usize,
+    /// The other directories that have files. A snapshot is due until there is none.
+    pub overflow_indexes: Vec<usize>,
     number: u64,
     /// The directory that has `file`.
     directory_index: usize,
@@ -99,66 +143,100 @@ pub(crate) struct Journal {
     append_error: Option<StoreError>,
     /// Position of the last record, which is synced.
     pub last_position: u64,
-    /// Whether a file is outside the first directory. A snapshot is due until that has ended.
-    pub has_overflow: Arc<AtomicBool>,
 }
 
 impl Journal {
-    /// Durably creates an empty journal file in the first directory.
-    pub fn create(disks: &[Arc<dyn Disk>], store_id: u64, start: JournalStart) -> Result<(), StoreError> {
-        create_file(&disks[0], store_id, start.number).map(|_| record_identity(&*disks[0]))
+    fn new(
+        (files, home_index): (Arc<SegmentFiles>, usize),
+        store_id: u64,
+        JournalStart { number, position }: JournalStart,
+        file: FrameFile,
+    ) -> Result<Self, StoreError> {
+        Ok(Self {
+            files,
+            store_id,
+            home_index,
+            overflow_indexes: Vec::new(),
+            number,
+            directory_index: home_index,
+            file_bytes: file.get_length()?,
+            file,
+            append_error: None,
+            last_position: position,
+        })
+    }
+
+    /// Durably creates an empty journal file in the directory `home_index`.
+    pub fn create(
+        files: Arc<SegmentFiles>,
+        home_index: usize,
+        store_id: u64,
+        start: JournalStart,
+    ) -> Result<Self, StoreError> {
+        let disk = files.directories[home_index].get_disk();
+        let file = create_file(&disk, store_id, start.number)?;
+        record_identity(&*disk);
+        Self::new((files, home_index), store_id, start, file)
+    }
+
+    /// Returns the journal of the directory `home_index`, whose `tail` equals that of this one.
+    pub fn resume_mirror(&self, home_index: usize, tail: JournalTail) -> Result<Self, StoreError> {
+        let start = JournalStart { number: tail.number, position: self.last_position };
+        Self::new((self.files.clone(), home_index), self.store_id, start, tail.reader.finish_reading()?)
+    }
+
+    fn get_disk(&self, directory_index: usize) -> Arc<dyn Disk> {
+        self.files.directories[directory_index].get_disk()
     }
 
     /// Calls `apply_record` for each record after `start`, with its position. Returns the bytes read too.
     pub fn replay(
-        disks: &[Arc<dyn Disk>],
+        (files, home_index, mut overflow_indexes): (Arc<SegmentFiles>, usize, Vec<usize>),
         store_id: u64,
         start: JournalStart,
         mut apply_record: impl FnMut(u64, JournalRecord) -> Result<(), String>,
     ) -> Result<(Self, u64), StoreError> {
-        let files = list_journal_files(disks)?;
+        let mut found_files = Vec::new();
+        for index in [home_index].iter().chain(&overflow_indexes) {
+            found_files.extend(list_numbers(&*files.directories[*index].get_disk())?.into_iter().map(|number| (number, *index)));
+        }
+        overflow_indexes.retain(|index| found_files.iter().any(|(_, other_index)| other_index == index));
         let JournalStart { mut number, position: mut last_position } = start;
         let mut replayed_bytes = 0;
         loop {
             let name = get_file_name(number);
-            let Some(&(_, directory_index)) = files.iter().find(|(other_number, _)| *other_number == number) else {
-                return Err(FilePath(&*disks[0], &name).report_damage("the file is missing"));
+            let Some(&(_, directory_index)) = found_files.iter().find(|(other_number, _)| *other_number == number) else {
+                return Err(FilePath(&*files.directories[home_index].get_disk(), &name).report_damage("the file is missing"));
             };
-            let disk = &disks[directory_index];
-            let mut reader = FrameReader::open(disk, &name, store_id.wrapping_add(number))?;
+            let disk = files.directories[directory_index].get_disk();
+            let mut reader = FrameReader::open(&disk, &name, store_id.wrapping_add(number))?;
             while let Some(body) = reader.read_frame()? {
                 replay_frame(body, &mut last_position, &mut apply_record)
-                    .map_err(|reason| FilePath(&**disk, &name).report_damage(reason))?;
+                    .map_err(|reason| FilePath(&*disk, &name).report_damage(reason))?;
             }
             let file = reader.finish_reading()?;
             replayed_bytes += file.get_offset();
-            if files.iter().all(|(other_number, _)| *other_number <= number) {
-                let (disks, file_bytes) = (disks.to_vec(), file.get_length()?);
-                return Ok((
-                    Self {
-                        disks,
-                        store_id,
-                        number,
-                        directory_index,
-                        file,
-                        file_bytes,
-                        append_error: None,
-                        last_position,
-                        has_overflow: Arc::new(files.iter().any(|(_, directory_index)| *directory_index != 0).into()),
-                    },
-                    replayed_bytes,
-                ));
+            if found_files.iter().all(|(other_number, _)| *other_number <= number) {
+                let journal = Self::new((files, home_index), store_id, JournalStart { number, position: last_position }, file)?;
+                return Ok((Self { overflow_indexes, directory_index, ..journal }, replayed_bytes));
             }
             number += 1;
         }
     }
 
     /// Writes and syncs a frame of `record_count` records. Returns the bytes that it took.
-    pub fn append_frame(&mut self, body: &[u8], record_count: u64, journal_bytes: u64) -> Result<u64, StoreError> {
+    pub fn append_frame(
+        &mut self,
+        body: &[u8],
+        record_count: u64,
+        journal_bytes: u64,
+        may_overflow: bool,
+    ) -> Result<u64, StoreError> {
         let mut start_offset = self.file.get_offset();
         self.append_error = self.file.append_frame(body).err();
-        if self.append_error.as_ref().is_some_and(StoreError::is_out_of_space)
-            && let Some(directory_index) = self.find_other_directory(body.len() as u64, journal_bytes)?
+        if may_overflow
+            && self.append_error.as_ref().is_some_and(StoreError::is_out_of_space)
+            && let Some(directory_index) = self.find_other_directory(body.len() as u64, journal_bytes)
         {
             self.continue_in_directory(directory_index, journal_bytes)?;
             (start_offset, self.append_error) = (0, self.file.append_frame(body).err());
@@ -171,13 +249,11 @@ impl Journal {
     }
 
     /// Returns the directory with most space, if it is on another file system and has room for a frame of `body_bytes`.
-    fn find_other_directory(&self, body_bytes: u64, journal_bytes: u64) -> Result<Option<usize>, StoreError> {
-        let spaces = measure_space(&self.disks)?;
-        let required_bytes = 2 * (body_bytes + get_preallocation_bytes(journal_bytes));
-        Ok((0..self.disks.len())
-            .filter(|index| !is_same_file_system(&self.disks[*index], &self.disks[self.directory_index]))
-            .filter(|index| spaces[*index].available_bytes >= required_bytes)
-            .min_by_key(|index| Reverse(spaces[*index].available_bytes)))
+    fn find_other_directory(&self, body_bytes: u64, journal_bytes: u64) -> Option<usize> {
+        let (directories, required_bytes) = (&self.files.directories, 2 * (body_bytes + get_preallocation_bytes(journal_bytes)));
+        let others = directories.iter().filter(|item| item.is_active() && !item.shares_file_system(&directories[self.directory_index]));
+        let spaces = others.filter_map(|item| Some((item.index, measure_share(directories, item).ok()?.available_bytes)));
+        spaces.filter(|(_, bytes)| *bytes >= required_bytes).min_by_key(|(_, bytes)| Reverse(*bytes)).map(|(index, _)| index)
     }
 
     /// Keeps zeros ahead of the frames. Most syncs then change no file metadata, and deletions can be logged on a
@@ -196,33 +272,46 @@ impl Journal {
         self.append_error.clone().map_or(Ok(()), Err)
     }
 
-    /// Continues in a new file of the first directory, unless an append has to be repeated in this one.
+    /// Continues in a new file of the home directory, unless an append has to be repeated in this one.
     pub fn start_next_file(&mut self, journal_bytes: u64) -> Result<JournalStart, StoreError> {
         self.check_last_append()?;
         // The attempts of a snapshot that does not fit must not fill the directory with journal files.
-        if self.file.get_offset() > 0 || self.directory_index != 0 {
-            self.continue_in_directory(0, journal_bytes)?;
+        if self.file.get_offset() > 0 || self.directory_index != self.home_index {
+            self.continue_in_directory(self.home_index, journal_bytes)?;
         }
         Ok(JournalStart { number: self.number, position: self.last_position })
     }
 
-    /// Lets earlier releases open the store again, if all journal files are in the first directory.
-    pub fn finish_overflow(&mut self) -> Result<(), StoreError> {
-        if list_journal_files(&self.disks)?.iter().all(|(_, directory_index)| *directory_index == 0) {
-            lower_format_versions(&self.disks)?;
-            self.has_overflow.store(false, Ordering::Relaxed);
+    /// Removes the files below `first_number`. Without a roster, the end of an overflow lets earlier releases open the store.
+    pub fn finish_overflow(&mut self, first_number: u64, has_roster: bool) -> Result<(), StoreError> {
+        let mut used_indexes = Vec::new();
+        for &index in [self.home_index].iter().chain(&self.overflow_indexes) {
+            let disk = self.get_disk(index);
+            for number in list_numbers(&*disk)? {
+                match number < first_number {
+                    true => remove_file(&*disk, &get_file_name(number))?,
+                    false => used_indexes.push(index),
+                }
+            }
         }
+        if !has_roster && used_indexes.iter().all(|index| *index == self.home_index) {
+            lower_format_versions(&self.files.directories)?;
+        }
+        self.overflow_indexes.retain(|index| used_indexes.contains(index));
         Ok(())
     }
 
     /// Starts the next file. After an error, the current one is still the last.
     fn continue_in_directory(&mut self, directory_index: usize, journal_bytes: u64) -> Result<(), StoreError> {
-        let (disk, number) = (&self.disks[directory_index], self.number + 1);
-        if directory_index != 0 {
+        let (disk, number) = (&self.get_disk(directory_index), self.number + 1);
+        if directory_index != self.home_index && !self.overflow_indexes.contains(&directory_index) {
             record_coverage("store_journal_overflow");
-            tracing::warn!(directory = disk.get_name(), "the journal continues outside the first data directory");
-            self.has_overflow.store(true, Ordering::Relaxed);
-            raise_format_version(&self.disks, directory_index, self.store_id, OVERFLOW_FORMAT_VERSION)?;
+            tracing::warn!(directory = disk.get_name(), "the journal continues in another data directory");
+            remove_index_files(disk)?;
+            self.overflow_indexes.push(directory_index);
+        }
+        if directory_index != self.home_index {
+            raise_format_version(disk, OVERFLOW_FORMAT_VERSION)?;
         }
         if self.append_error.is_some() {
             // The next file repeats the frame.
@@ -238,7 +327,7 @@ impl Journal {
             }
         };
         (self.number, self.directory_index, self.file, self.append_error) = (number, directory_index, file, None);
-        if directory_index == 0 {
+        if directory_index == self.home_index {
             record_identity(&**disk);
         }
         Ok(())

@@ -10,8 +10,12 @@
 
 mod allocator;
 mod compaction;
+mod directory;
+mod discovery;
 mod error;
+mod evacuation;
 mod extent;
+mod failure;
 mod fragment;
 mod fragment_access;
 mod frame;
@@ -21,11 +25,14 @@ mod journal;
 mod label;
 mod lane;
 mod log;
+mod membership;
+mod mirrors;
 mod options;
 mod pipeline;
 mod record;
 mod recovery;
 mod replay;
+mod roster;
 #[cfg(test)]
 mod schema_tests;
 mod segment;
@@ -36,13 +43,14 @@ mod view;
 mod watermark;
 
 pub use allocator::Usage;
+pub use directory::{DirectoryState, DiskOpener};
 pub use error::StoreError;
 pub use extent::{ExtentContent, NewExtent, PayloadLocation, StoredExtent};
 pub use fragment_access::{FragmentError, FragmentInfo, InventoryMark, WrittenFragment};
 pub use group::{GroupGuard, GroupMetadata};
-pub use journal::find_identity_record;
 pub use log::{DirectoryStatistics, LogPosition};
+pub use membership::DirectoryStatus;
 pub use options::StoreOptions;
 pub use record::Operation;
 pub use stall::{Stall, StallDetector};
-pub use store::Store;
+pub use store::{IndexDisk, Store};

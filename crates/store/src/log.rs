@@ -1,21 +1,24 @@
 //! The in-memory end of the log: it orders records, queues their payloads and tracks what is synced.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
-use epochfs_runtime::{Disk, DiskFile};
+use epochfs_runtime::{DiskFile, DiskSpace, run_blocking};
 use epochfs_types::{Checksums, DataId, GroupIndex};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 
-use crate::allocator::{Allocation, Allocator, CommitSize, PayloadClass, Pressure};
+use crate::allocator::{Allocation, Allocator, CommitSize, PayloadClass, Pressure, count_lanes_per_directory};
+use crate::directory::{Directory, DirectoryTable, MAX_DIRECTORY_COUNT};
 use crate::error::FilePath;
 use crate::extent::{ExtentContent, Location, UnwrittenExtent};
 use crate::options::Geometry;
 use crate::record::{JournalRecord, encode_value};
+use crate::roster::{IndexLayout, RosterWriter};
 use crate::segment::{Segment, SegmentFiles, SegmentId};
+use crate::stall::OperationKind;
 use crate::{Operation, StoreError, StoredExtent};
 
 /// The position of a commit among all commits of a store. The default precedes every commit.
@@ -63,6 +66,8 @@ pub(crate) struct DirtySegment {
     pub is_created: bool,
     /// Stops another stream from reusing the segment before its name is durable.
     pub segment: Arc<Segment>,
+    /// Number of its [`Segment::unsynced_payloads`] that the next sync covers.
+    pub retained_count: usize,
 }
 
 pub(crate) struct LogState {
@@ -78,6 +83,15 @@ pub(crate) struct LogState {
     pub dirty_segments: Vec<BTreeMap<SegmentId, DirtySegment>>,
     pub directory_statistics: Vec<DirectoryStatistics>,
     pub server_record: Vec<u8>,
+    /// Whether the labels have format version 4, so that a directory can fail alone.
+    pub has_roster: bool,
+    pub layout: IndexLayout,
+    /// Number of directories that have failed since the start.
+    pub failure_count: u64,
+    /// Number of those whose unsynced payloads are queued again. No sync of [`Stream::Records`] counts until all are.
+    pub relocated_failure_count: u64,
+    /// Nor does one that ends before this position, which follows those payloads.
+    pub min_sync_position: u64,
     failure: Option<StoreError>,
     is_closed: bool,
 }
@@ -125,42 +139,58 @@ struct Progress {
     failure: Option<StoreError>,
 }
 
+pub(crate) struct DirectorySignals {
+    /// One for each lane, notified when it has a payload to write.
+    lanes: Vec<Notify>,
+    /// Notified when the written position of its fragments may have advanced.
+    fragment_sync: Notify,
+    /// The position up to which its fragments are synced.
+    pub synced_fragment_position: watch::Sender<u64>,
+}
+
 pub(crate) struct Log {
     pub geometry: Geometry,
     pub files: Arc<SegmentFiles>,
     pub state: Mutex<LogState>,
-    /// One for each lane, notified when it has a payload to write.
-    pub lane_signals: Vec<Notify>,
-    /// By [`Stream`], notified when its written position may have advanced.
-    sync_signals: Vec<Notify>,
-    /// For each directory, the position up to which its fragments are synced.
-    pub synced_fragment_positions: Vec<watch::Sender<u64>>,
+    /// By directory index.
+    directory_signals: Box<[OnceLock<DirectorySignals>]>,
+    /// Notified when the written position of [`Stream::Records`] may have advanced.
+    record_sync_signal: Notify,
     /// Notified when compaction may have new work.
     pub compaction_signal: Notify,
     /// Notified when the pool may exceed its limit.
     pub pool_signal: Notify,
+    /// Notified when the free space of the file systems should be read again.
+    pub space_signal: Notify,
+    /// Counts the changes of the directories' states and of the layout. It changes under the lock of `state`.
+    pub changes: watch::Sender<u64>,
+    pub roster_writer: RosterWriter,
     progress: watch::Sender<Progress>,
 }
 
 impl Log {
+    /// The caller must set the layout, and then call [`Self::record_change`].
     pub fn new(
         geometry: Geometry,
         files: Arc<SegmentFiles>,
         allocator: Allocator,
         synced_position: u64,
-        server_record: Vec<u8>,
+        roster_writer: RosterWriter,
     ) -> Self {
-        let lane_signals = allocator.lanes.iter().map(|_| Notify::new()).collect();
-        let directory_count = files.disks.len();
         let state = LogState {
             allocator,
             last_position: synced_position,
             records: VecDeque::new(),
             last_fragment_position: 0,
             held_position: None,
-            dirty_segments: (0..=directory_count).map(|_| BTreeMap::new()).collect(),
-            directory_statistics: vec![DirectoryStatistics::default(); directory_count],
-            server_record,
+            dirty_segments: Vec::new(),
+            directory_statistics: Vec::new(),
+            server_record: Vec::new(),
+            has_roster: false,
+            layout: IndexLayout::default(),
+            failure_count: 0,
+            relocated_failure_count: 0,
+            min_sync_position: 0,
             failure: None,
             is_closed: false,
         };
@@ -168,17 +198,41 @@ impl Log {
             geometry,
             files,
             state: Mutex::new(state),
-            lane_signals,
-            sync_signals: (0..=directory_count).map(|_| Notify::new()).collect(),
-            synced_fragment_positions: (0..directory_count).map(|_| watch::Sender::new(0)).collect(),
+            directory_signals: (0..MAX_DIRECTORY_COUNT).map(|_| OnceLock::new()).collect(),
+            record_sync_signal: Notify::new(),
             compaction_signal: Notify::new(),
             pool_signal: Notify::new(),
+            space_signal: Notify::new(),
+            changes: watch::Sender::new(0),
+            roster_writer,
             progress: watch::Sender::new(Progress { synced_position, failure: None }),
         }
     }
 
+    pub fn get_signals(&self, directory_index: usize) -> &DirectorySignals {
+        self.directory_signals[directory_index].get_or_init(|| DirectorySignals {
+            lanes: (0..count_lanes_per_directory(&self.geometry)).map(|_| Notify::new()).collect(),
+            fragment_sync: Notify::new(),
+            synced_fragment_position: watch::Sender::new(0),
+        })
+    }
+
+    pub fn get_lane_signal(&self, lane_index: usize) -> &Notify {
+        let lane_count = count_lanes_per_directory(&self.geometry);
+        &self.get_signals(lane_index / lane_count).lanes[lane_index % lane_count]
+    }
+
     pub fn get_sync_signal(&self, stream: Stream) -> &Notify {
-        &self.sync_signals[stream.to_index()]
+        match stream {
+            Stream::Records => &self.record_sync_signal,
+            Stream::Fragments { directory_index } => &self.get_signals(directory_index).fragment_sync,
+        }
+    }
+
+    /// Starts compaction without delay.
+    pub fn request_space(&self) {
+        self.state.lock().allocator.is_space_requested = true;
+        self.compaction_signal.notify_one();
     }
 
     /// Appends a commit, and returns its operations with the locations of their payloads.
@@ -220,14 +274,14 @@ impl Log {
             self.get_sync_signal(Stream::Records).notify_one();
         }
         for lane_index in lane_indexes {
-            self.lane_signals[lane_index].notify_one();
+            self.get_lane_signal(lane_index).notify_one();
         }
         Ok((position, operations))
     }
 
     /// Runs `append_commits`, which must not block, before the next sync starts, so that its payloads share sectors.
     ///
-    /// Only compaction calls it, so no two calls overlap.
+    /// If two calls overlap, fewer payloads share sectors.
     pub fn share_sync<T>(&self, append_commits: impl FnOnce() -> T) -> T {
         let mut state = self.state.lock();
         state.held_position = Some(state.last_position);
@@ -289,12 +343,30 @@ impl Log {
         }
     }
 
-    /// Reads the free space of the file systems, which other programs can change. It may block.
-    pub fn refresh_free_space(&self) -> Result<(), StoreError> {
-        let available_bytes: Vec<_> =
-            measure_space(&self.files.disks)?.iter().map(|space| space.available_bytes).collect();
+    /// Reads the free space of the file systems, which other programs can change.
+    pub async fn refresh_free_space(&self) -> Result<(), StoreError> {
+        let (files, mut changes) = (self.files.clone(), self.changes.subscribe());
+        let measure = move || {
+            let directories = files.directories.iter().filter(|directory| directory.is_active());
+            Vec::from_iter(directories.map(|directory| (directory.index, measure_share(&files.directories, directory))))
+        };
+        let results = match self.geometry.is_inline(0) {
+            true => measure(),
+            false => tokio::select! {
+                biased;
+                results = run_blocking(measure) => results,
+                // The change can be the failure of a directory that hangs.
+                _ = changes.changed() => return Box::pin(self.refresh_free_space()).await,
+            },
+        };
+        for (index, result) in results {
+            match result {
+                Ok(space) => self.state.lock().allocator.set_file_system_space(index, space),
+                Err(error) if self.fail_directory(&self.files.directories[index], error.describe_cause()) => {}
+                Err(error) => return Err(error),
+            }
+        }
         let mut state = self.state.lock();
-        state.allocator.set_file_system_bytes(&available_bytes);
         state.allocator.update_missing_bytes();
         if state.allocator.get_pressure(state.allocator.get_garbage_bytes()) == Pressure::Critical
             || state.allocator.get_index_deficit_bytes() > 0
@@ -305,23 +377,10 @@ impl Log {
     }
 }
 
-pub(crate) fn is_same_file_system(first: &Arc<dyn Disk>, second: &Arc<dyn Disk>) -> bool {
-    Arc::ptr_eq(first, second) || first.get_file_system_id().is_some_and(|id| second.get_file_system_id() == Some(id))
-}
-
-/// Returns the number of `disks` on the file system of `disk`, which is one of them.
-pub(crate) fn count_file_system_shares(disks: &[Arc<dyn Disk>], disk: &Arc<dyn Disk>) -> u64 {
-    disks.iter().filter(|other| is_same_file_system(disk, other)).count() as u64
-}
-
-/// Returns each directory's space. Directories on one file system get equal shares of it.
-pub(crate) fn measure_space(disks: &[Arc<dyn Disk>]) -> Result<Vec<epochfs_runtime::DiskSpace>, StoreError> {
-    let measure_share = |disk: &Arc<dyn Disk>| {
-        let share_count = count_file_system_shares(disks, disk);
-        let mut space = FilePath(&**disk, "").check_io("read the free space of", disk.get_space())?;
-        space.total_bytes /= share_count;
-        space.available_bytes /= share_count;
-        Ok(space)
-    };
-    disks.iter().map(measure_share).collect()
+/// Returns the space of `directory`. The active directories on one file system get equal shares of it. It may block.
+pub(crate) fn measure_share(directories: &DirectoryTable, directory: &Directory) -> Result<DiskSpace, StoreError> {
+    let (disk, share_count) = (directory.get_disk(), directories.count_shares(directory));
+    let _operation = directory.activity.start_operation(OperationKind::Probe);
+    let space = FilePath(&*disk, "").check_io("read the free space of", disk.get_space())?;
+    Ok(DiskSpace { total_bytes: space.total_bytes / share_count, available_bytes: space.available_bytes / share_count })
 }

@@ -1,12 +1,13 @@
 //! Options, and the sizes that follow from the capacity.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use epochfs_runtime::{SECTOR_BYTES, Safeguard, is_safeguard_enabled};
 use epochfs_types::MAX_EXTENT_BYTES;
 
-use crate::StoreError;
 use crate::segment::IoMode;
+use crate::{DiskOpener, StoreError};
 
 const KIB: u64 = 1 << 10;
 const MIB: u64 = 1 << 20;
@@ -15,6 +16,7 @@ const GIB: u64 = 1 << 30;
 const MIN_DIRECT_BYTES: u64 = 256 * KIB;
 /// Compaction skips a segment whose garbage is at most its size divided by this.
 const MIN_GARBAGE_DIVISOR: u64 = 32;
+pub(crate) const MAX_INLINE_BYTES: u64 = 128 * KIB;
 const MIN_CAPACITY_BYTES: u64 = MIB;
 /// Keeps the offsets within a segment below `u32::MAX`.
 const MAX_SEGMENT_BYTES: u64 = 2 * GIB;
@@ -42,6 +44,10 @@ pub struct StoreOptions {
     pub use_direct_io: bool,
     /// Time for which a sparse segment is left alone while space is plentiful, since its data may be deleted too.
     pub compaction_delay: Duration,
+    /// Time after which a directory fails if it completes no operation, while the others do.
+    pub hang_timeout: Duration,
+    /// Without it, directories can be added only at a start.
+    pub disk_opener: Option<Arc<dyn DiskOpener>>,
 }
 
 impl Default for StoreOptions {
@@ -54,6 +60,8 @@ impl Default for StoreOptions {
             writer_count: 16,
             use_direct_io: true,
             compaction_delay: Duration::from_secs(30),
+            hang_timeout: Duration::from_secs(15),
+            disk_opener: None,
         }
     }
 }
@@ -77,9 +85,7 @@ impl StoreOptions {
 /// The sizes that a running store uses.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Geometry {
-    pub capacity_bytes: u64,
-    /// The size of the file systems.
-    pub total_bytes: u64,
+    pub capacity_bytes: Option<u64>,
     pub segment_bytes: u64,
     pub journal_bytes: u64,
     /// Limit of the bytes in free segments. Without one, they are kept while the store is idle too.
@@ -93,22 +99,21 @@ pub(crate) struct Geometry {
     pub writer_count: usize,
     use_direct_io: bool,
     /// Whether all directories are on tmpfs.
-    pub is_in_memory: bool,
+    is_in_memory: bool,
     pub compaction_delay: Duration,
+    pub hang_timeout: Duration,
 }
 
 impl Geometry {
-    /// `total_bytes` is the size of the file systems, and `reachable_bytes` their part that others do not occupy.
-    /// `index_disk_bytes` is the size of the first directory's file system.
+    /// `reachable_bytes` is the part of the file systems that others do not occupy.
+    /// `index_disk_bytes` is the size of the journal's file system.
     pub fn new(
         options: &StoreOptions,
-        total_bytes: u64,
         reachable_bytes: u64,
         index_disk_bytes: u64,
         is_in_memory: bool,
     ) -> Self {
-        let capacity_bytes = options.capacity_bytes.unwrap_or(total_bytes);
-        let usable_bytes = capacity_bytes.min(reachable_bytes).max(MIN_CAPACITY_BYTES);
+        let usable_bytes = options.capacity_bytes.unwrap_or(u64::MAX).min(reachable_bytes).max(MIN_CAPACITY_BYTES);
         let default_segment_bytes = (usable_bytes / 4096).clamp((usable_bytes / 128).min(16 * MIB), 512 * MIB);
         // The compaction reserve must hold two segments.
         let segment_bytes = options.segment_bytes.unwrap_or(default_segment_bytes).min(usable_bytes / 16);
@@ -117,8 +122,7 @@ impl Geometry {
         let default_journal_bytes = (usable_bytes / 256).min(index_disk_bytes / 16).clamp(64 * KIB, 128 * MIB);
         let has_sectors = !is_in_memory && is_safeguard_enabled(Safeguard::SectorPadding);
         Self {
-            capacity_bytes,
-            total_bytes,
+            capacity_bytes: options.capacity_bytes,
             segment_bytes,
             journal_bytes: options.journal_bytes.unwrap_or(default_journal_bytes),
             pool_bytes: (!options.keep_free_segments).then_some((usable_bytes / 32).min(GIB)),
@@ -129,7 +133,13 @@ impl Geometry {
             use_direct_io: options.use_direct_io && !is_in_memory,
             is_in_memory,
             compaction_delay: options.compaction_delay,
+            hang_timeout: options.hang_timeout,
         }
+    }
+
+    /// Returns whether an operation on `length` bytes takes less time than waking another thread for it.
+    pub fn is_inline(&self, length: u64) -> bool {
+        self.is_in_memory && length <= MAX_INLINE_BYTES
     }
 
     /// Returns the garbage that compaction leaves in `segment_count` segments of `used_bytes` in all.

@@ -13,18 +13,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use epochfs_runtime::{SECTOR_BYTES, record_coverage, run_blocking};
+use epochfs_runtime::{Disk, SECTOR_BYTES, record_coverage};
 use futures::future::{Either, join_all};
-use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::Instant;
 
 use crate::StoreError;
+use crate::directory::Directory;
 use crate::error::sync_directory;
 use crate::frame::TARGET_BODY_BYTES;
-use crate::journal::{Journal, encode_frame};
+use crate::journal::encode_frame;
 use crate::log::{DirtySegment, Log, Stream};
-use crate::snapshot::SnapshotTrigger;
+use crate::options::MAX_INLINE_BYTES;
 use crate::stall::OperationKind;
 use crate::store::Shared;
 
@@ -34,46 +34,29 @@ const MAX_BUFFER_COUNT: usize = 1000;
 const POOL_IDLE_TIME: Duration = Duration::from_secs(15);
 /// A writer stops gathering payloads at this length, so that they are released and synced soon.
 const TARGET_WRITE_BYTES: usize = 2 << 20;
-const MAX_INLINE_BYTES: u64 = 128 << 10;
 const FULL_RETRY_INTERVAL: Duration = Duration::from_millis(200);
 const SPACE_REFRESH_INTERVAL: Duration = Duration::from_secs(2);
 
-/// Runs `operation`, which writes about `length` bytes, on a thread that may block.
-///
-/// A short operation on tmpfs runs on the calling thread, because it takes less time than waking another one.
-async fn run_disk_operation<T: Send + 'static>(
-    log: &Log,
-    length: u64,
-    operation: impl FnOnce() -> T + Send + 'static,
-) -> T {
-    if log.geometry.is_in_memory && length <= MAX_INLINE_BYTES {
-        tokio::task::coop::consume_budget().await;
-        return operation();
-    }
-    run_blocking(operation).await
-}
-
+/// Returns false if the directory has failed.
 async fn run_sync(
     log: &Log,
-    directory_index: usize,
-    sync: impl FnOnce() -> Result<(), StoreError> + Send + 'static,
-) -> Result<(), StoreError> {
-    let _operation = log.files.activity.start_operation(directory_index, OperationKind::Sync);
+    directory: &Directory,
+    sync: impl FnOnce(&Arc<dyn Disk>) -> Result<(), StoreError> + Send + 'static,
+) -> Result<bool, StoreError> {
     let start_time = Instant::now();
-    run_disk_operation(log, 0, sync).await?;
-    let statistics = &mut log.state.lock().directory_statistics[directory_index];
+    let result = log.run_sized_write(directory, (OperationKind::Sync, 0), |disk, _| sync(disk)).await?;
+    let statistics = &mut log.state.lock().directory_statistics[directory.index];
     statistics.sync_count += 1;
     statistics.sync_time += start_time.elapsed();
-    Ok(())
+    Ok(result.is_some())
 }
 
-/// Like [`run_disk_operation`], but repeats `operation` for as long as it finds the file system full.
-async fn retry_while_full<T: Send + 'static>(
+/// Repeats `attempt` for as long as it finds a file system full.
+pub(crate) async fn retry_while_full<T, F: Future<Output = Result<T, StoreError>>>(
     log: &Log,
-    length: u64,
-    operation: impl FnOnce() -> Result<T, StoreError> + Clone + Send + 'static,
+    attempt: impl Fn() -> F,
 ) -> Result<T, StoreError> {
-    let mut result = run_disk_operation(log, length, operation.clone()).await;
+    let mut result = attempt().await;
     let Some(error) = result.as_ref().err().filter(|error| error.is_out_of_space()) else { return result };
     record_coverage("store_file_system_full");
     tracing::warn!(%error, "waiting for free space in the file system");
@@ -81,35 +64,36 @@ async fn retry_while_full<T: Send + 'static>(
     log.pool_signal.notify_one();
     while result.as_ref().is_err_and(StoreError::is_out_of_space) {
         tokio::time::sleep(FULL_RETRY_INTERVAL).await;
-        result = run_blocking(operation.clone()).await;
+        result = attempt().await;
     }
     log.state.lock().allocator.stalled_write_count -= 1;
     result
 }
 
 pub(crate) async fn write_payloads(log: Arc<Log>, lane_index: usize) -> Result<Infallible, StoreError> {
-    let directory_index = log.state.lock().allocator.get_directory_index(lane_index);
+    let directory = &log.files.directories[log.state.lock().allocator.get_directory_index(lane_index)];
     loop {
         let (queued_bytes, file_key) = {
             let lane = &log.state.lock().allocator.lanes[lane_index];
             (lane.queued_bytes, lane.queue.front().map(|(_, segment)| (segment.id, lane.mode)))
         };
         let Some((segment_id, mode)) = file_key else {
-            log.lane_signals[lane_index].notified().await;
+            log.get_lane_signal(lane_index).notified().await;
             continue;
         };
         // Opening a file can wait for a descriptor, also on tmpfs.
         let length = if log.files.find_open_file(segment_id, mode).is_some() { queued_bytes } else { u64::MAX };
-        let writer_log = log.clone();
-        let operation = Arc::new(log.files.activity.start_operation(directory_index, OperationKind::Write));
-        let write_batches = move || {
-            // A thread that was woken for a long write keeps going until the lane is empty.
-            while write_batch(&writer_log, lane_index)? && queued_bytes > MAX_INLINE_BYTES {
-                operation.record_progress();
-            }
-            Ok(())
+        let write_batches = || {
+            let writer_log = log.clone();
+            log.run_sized_write(directory, (OperationKind::Write, length), move |_, operation| {
+                // A thread that was woken for a long write keeps going until the lane is empty.
+                while write_batch(&writer_log, lane_index)? && queued_bytes > MAX_INLINE_BYTES {
+                    operation.record_progress();
+                }
+                Ok(())
+            })
         };
-        retry_while_full(&log, length, write_batches).await?;
+        retry_while_full(&log, write_batches).await?;
     }
 }
 
@@ -137,16 +121,28 @@ fn write_batch(log: &Log, lane_index: usize) -> Result<bool, StoreError> {
     buffers.extend((padding_bytes > 0).then(|| IoSlice::new(&[0; SECTOR_BYTES][..padding_bytes as usize])));
     let start_time = Instant::now();
     log.files.check_io("write", segment.id, file.write_at(offset.into(), &mut buffers))?;
-    segment.unwritten_payloads.lock().drain(..payloads.len());
 
     let mut state = log.state.lock();
+    if !segment.directory.is_writable() {
+        // Its lanes have been cleared.
+        return Ok(false);
+    }
+    let is_retained = stream == Stream::Records && state.has_roster && state.directory_statistics.len() > 1;
+    let retained_count = if is_retained { payloads.len() } else { 0 };
+    let mut unwritten_payloads = segment.unwritten_payloads.lock();
+    if is_retained {
+        segment.unsynced_payloads.lock().extend(unwritten_payloads.range(..retained_count).cloned());
+    }
+    unwritten_payloads.drain(..payloads.len());
+    drop(unwritten_payloads);
     let statistics = &mut state.directory_statistics[usize::from(segment.id.directory_index)];
     statistics.written_bytes += written_bytes;
     statistics.write_count += 1;
     statistics.write_time += start_time.elapsed();
     let is_created = offset == 0 && reused_bytes == 0;
     let entry = state.dirty_segments[stream.to_index()].entry(segment.id);
-    entry.or_insert(DirtySegment { file, is_created, segment }).is_created |= is_created;
+    let dirty = entry.or_insert(DirtySegment { file, is_created, segment, retained_count: 0 });
+    (dirty.is_created, dirty.retained_count) = (dirty.is_created | is_created, dirty.retained_count + retained_count);
     state.allocator.finish_write(lane_index, payloads.len(), written_bytes);
     drop(state);
     log.get_sync_signal(stream).notify_one();
@@ -161,56 +157,74 @@ pub(crate) async fn sync_payloads(
 ) -> Result<Infallible, StoreError> {
     loop {
         log.get_sync_signal(stream).notified().await;
-        let (written_position, dirty_segments) = {
+        let (written_position, failure_count, dirty_segments) = {
             let mut state = log.state.lock();
             let written_position = state.get_written_position(stream);
-            if written_position == *synced_position.borrow() {
+            let is_blocked = match stream {
+                Stream::Records => {
+                    state.relocated_failure_count < state.failure_count || written_position < state.min_sync_position
+                }
+                Stream::Fragments { directory_index } => !log.files.directories[directory_index].is_writable(),
+            };
+            if written_position == *synced_position.borrow() || is_blocked {
                 continue;
             }
             state.allocator.sync_positions[stream.to_index()] = written_position;
-            (written_position, std::mem::take(&mut state.dirty_segments[stream.to_index()]))
+            (written_position, state.failure_count, std::mem::take(&mut state.dirty_segments[stream.to_index()]))
         };
         let created_segments = dirty_segments.iter().filter(|(_, dirty)| dirty.is_created);
         let directory_indexes: BTreeSet<_> = created_segments.map(|(id, _)| usize::from(id.directory_index)).collect();
-        let directory_syncs = directory_indexes.into_iter().map(|index| {
-            let disk = log.files.disks[index].clone();
-            Either::Left(run_sync(&log, index, move || sync_directory(&*disk)))
-        });
+        let directory_syncs = directory_indexes
+            .into_iter()
+            .map(|index| Either::Left(run_sync(&log, &log.files.directories[index], |disk| sync_directory(&**disk))));
         let segment_syncs = dirty_segments.values().map(|dirty| {
-            let (segment_id, file) = (dirty.segment.id, dirty.file.clone());
-            let (files, index) = (log.files.clone(), segment_id.directory_index.into());
-            Either::Right(run_sync(&log, index, move || files.check_io("sync", segment_id, file.sync_data())))
+            let (segment_id, file, files) = (dirty.segment.id, dirty.file.clone(), log.files.clone());
+            let sync = move |_: &Arc<dyn Disk>| files.check_io("sync", segment_id, file.sync_data());
+            Either::Right(run_sync(&log, &dirty.segment.directory, sync))
         });
         let syncs: Vec<_> = segment_syncs.chain(directory_syncs).collect();
-        join_all(syncs).await.into_iter().collect::<Result<(), _>>()?;
-        synced_position.send_replace(written_position);
+        let results = join_all(syncs).await.into_iter().collect::<Result<Vec<_>, _>>()?;
+        let (mut synced_payloads, state) = (Vec::new(), log.state.lock());
+        for DirtySegment { segment, retained_count, .. } in dirty_segments.values().filter(|item| item.retained_count > 0) {
+            if segment.directory.is_writable() {
+                synced_payloads.extend(segment.unsynced_payloads.lock().drain(..retained_count));
+            }
+        }
+        let is_synced = if stream == Stream::Records { state.failure_count == failure_count } else { !results.contains(&false) };
+        drop(state);
+        if is_synced {
+            synced_position.send_replace(written_position);
+        }
     }
 }
 
 /// Appends the records up to `ready_position` to the journal.
-pub(crate) async fn write_journal(
-    log: Arc<Log>,
-    journal: Arc<Mutex<Journal>>,
-    snapshot_trigger: Arc<SnapshotTrigger>,
+pub(crate) async fn write_journal<M>(
+    shared: Arc<Shared<M>>,
     ready_position: watch::Sender<u64>,
 ) -> Result<Infallible, StoreError> {
+    let log = &shared.log;
     loop {
         let synced_position = log.get_synced_position();
         let is_ready = |position: &u64| *position > synced_position;
         let ready_count =
             *ready_position.subscribe().wait_for(is_ready).await.expect("this task owns a sender") - synced_position;
-        let records = take_records(&log, ready_count as usize);
+        let records = take_records(log, ready_count as usize);
         let record_count = records.len() as u64;
         let body = Bytes::from(encode_frame(synced_position + 1, &records));
-        let body_bytes = body.len() as u64;
-        let (writer_log, journal) = (log.clone(), journal.clone());
-        let append_frame = move || {
-            let frame_bytes = journal.lock().append_frame(&body, record_count, writer_log.geometry.journal_bytes)?;
-            writer_log.set_synced_position(synced_position + record_count);
-            writer_log.refresh_free_space().map(|()| frame_bytes)
-        };
-        let _operation = log.files.activity.start_operation(0, OperationKind::JournalWrite);
-        snapshot_trigger.add_replay_cost(retry_while_full(&log, body_bytes, append_frame).await?);
+        let frame_bytes = retry_while_full(log, || shared.mirrors.append_frame(body.clone(), record_count)).await?;
+        retry_while_full(log, || log.save_roster()).await?;
+        log.set_synced_position(synced_position + record_count);
+        log.space_signal.notify_one();
+        shared.snapshot_trigger.add_replay_cost(frame_bytes);
+    }
+}
+
+/// Reads the free space after each journal write.
+pub(crate) async fn refresh_free_space(log: Arc<Log>) -> Result<Infallible, StoreError> {
+    loop {
+        log.space_signal.notified().await;
+        log.refresh_free_space().await?;
     }
 }
 
@@ -252,12 +266,13 @@ pub(crate) async fn trim_pool(log: Arc<Log>) -> Result<Infallible, StoreError> {
         if current_count != allocation_count {
             (allocation_count, allocation_time) = (current_count, Instant::now());
         }
-        let (log, is_idle) = (log.clone(), allocation_time.elapsed() >= POOL_IDLE_TIME);
-        let take_excess_segment = move |log: &Log| log.state.lock().allocator.take_excess_segment(is_idle);
-        run_blocking(move || {
-            log.refresh_free_space()?;
-            std::iter::from_fn(|| take_excess_segment(&log)).try_for_each(|id| log.files.remove_file(id))
-        })
-        .await?;
+        let is_idle = allocation_time.elapsed() >= POOL_IDLE_TIME;
+        log.refresh_free_space().await?;
+        let take_excess_segment = || log.state.lock().allocator.take_excess_segment(is_idle);
+        while let Some(segment_id) = take_excess_segment() {
+            let files = log.files.clone();
+            let remove = move |_: &_| files.remove_file(segment_id);
+            log.run_write(log.files.get_directory(segment_id), OperationKind::Probe, remove).await?;
+        }
     }
 }

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use epochfs_runtime::Disk;
 use epochfs_types::{Descriptor, GroupIndex};
 use parking_lot::{Mutex, MutexGuard, RwLock};
 
@@ -33,7 +34,7 @@ impl<M: GroupMetadata> Replay<M> {
     }
 
     fn get_segment(&self, segment_id: SegmentId) -> Result<Arc<Segment>, String> {
-        if usize::from(segment_id.directory_index) >= self.files.disks.len() {
+        if usize::from(segment_id.directory_index) >= self.files.directories.len() {
             return Err(format!("directory index {} is too large", segment_id.directory_index));
         }
         if let Some(segment) = self.segments.read().get(&segment_id) {
@@ -129,19 +130,6 @@ impl<M: GroupMetadata> Replay<M> {
         Ok(())
     }
 
-    /// Returns the length of every segment file.
-    pub fn measure_segments(&self) -> Result<BTreeMap<SegmentId, u64>, StoreError> {
-        let mut lengths = BTreeMap::new();
-        for (directory_index, disk) in self.files.disks.iter().enumerate() {
-            for name in list_files(&**disk)? {
-                let Some(id) = SegmentId::parse_file_name(directory_index, &name) else { continue };
-                let length = disk.open_file(&name).and_then(|file| file.get_length());
-                lengths.insert(id, self.files.check_io("read", id, length)?);
-            }
-        }
-        Ok(lengths)
-    }
-
     /// Returns the segments of `lengths`. Those without payloads are retired when the result is dropped.
     pub fn list_segments(&self, lengths: BTreeMap<SegmentId, u64>) -> Result<Vec<(Arc<Segment>, u64)>, StoreError> {
         let mut named_segments = std::mem::take(&mut *self.segments.write());
@@ -149,11 +137,21 @@ impl<M: GroupMetadata> Replay<M> {
         let segments = lengths.into_iter().map(|(id, length)| (take_segment(id), length)).collect();
         if let Some(segment) = named_segments.values().find(|segment| segment.get_live_bytes() > 0) {
             let name = segment.id.get_file_name();
-            return Err(FilePath(self.files.get_disk(segment.id), &name).report_damage("the file is missing"));
+            return Err(FilePath(&*segment.directory.get_disk(), &name).report_damage("the file is missing"));
         }
         // The remaining segments were removed before the restart, and must not enter the pool.
         drop(named_segments);
         self.files.take_retired_segments();
         Ok(segments)
     }
+}
+
+/// Returns the number and the length of every segment file on `disk`.
+pub(crate) fn measure_segments(disk: &dyn Disk) -> Result<Vec<(u64, u64)>, StoreError> {
+    let measure_segment = |name: String| {
+        let number = SegmentId::parse_file_name(0, &name)?.number;
+        let length = disk.open_existing_file(&name).and_then(|file| file.get_length());
+        Some(FilePath(disk, &name).check_io("read", length).map(|length| (number, length)))
+    };
+    list_files(disk)?.into_iter().filter_map(measure_segment).collect()
 }

@@ -3,24 +3,25 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use bytes::Bytes;
-use epochfs_runtime::{Buffer, DIRECT_ALIGNMENT_BYTES, Disk, DiskFile, get_descriptor_limit};
+use epochfs_runtime::{Buffer, DIRECT_ALIGNMENT_BYTES, DiskFile, get_descriptor_limit, run_blocking};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
+use tokio::sync::Notify;
 
 use crate::StoreError;
+use crate::directory::{Directory, DirectoryTable};
 use crate::error::remove_file;
-use crate::stall::DiskActivity;
+use crate::stall::OperationKind;
 
 const NAME_PREFIX: &str = "segment-";
 const MAX_OPEN_FILE_COUNT: u64 = 768;
 /// The cache takes at most the descriptor limit divided by this, which is half of what accepted connections leave.
 const DESCRIPTOR_LIMIT_DIVISOR: u64 = 16;
-/// Limit on the blocking reads of one directory. Each takes a thread, and writes and syncs need threads too.
-const MAX_CONCURRENT_READS: usize = 64;
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) struct SegmentId {
@@ -80,10 +81,7 @@ fn is_aligned(value: usize) -> bool {
 
 /// What all segments of a store share: the directories, the open files and the totals.
 pub(crate) struct SegmentFiles {
-    pub disks: Vec<Arc<dyn Disk>>,
-    pub activity: DiskActivity,
-    /// For each directory, one permit per blocking read.
-    read_permits: Vec<Arc<Semaphore>>,
+    pub directories: DirectoryTable,
     /// Sum of the live bytes of all segments.
     live_bytes: AtomicU64,
     /// Number of payloads in all segments.
@@ -100,11 +98,9 @@ pub(crate) struct SegmentFiles {
 }
 
 impl SegmentFiles {
-    pub fn new(disks: Vec<Arc<dyn Disk>>) -> Arc<Self> {
+    pub fn new(directories: impl IntoIterator<Item = Directory>) -> Arc<Self> {
         Arc::new(Self {
-            read_permits: disks.iter().map(|_| Arc::new(Semaphore::new(MAX_CONCURRENT_READS))).collect(),
-            activity: DiskActivity::new(disks.len()),
-            disks,
+            directories: DirectoryTable::new(directories),
             live_bytes: AtomicU64::new(0),
             payload_count: AtomicU64::new(0),
             fragment_bytes: AtomicU64::new(0),
@@ -124,18 +120,19 @@ impl SegmentFiles {
         self.payload_count.load(Ordering::Relaxed)
     }
 
-    pub fn get_disk(&self, segment_id: SegmentId) -> &dyn Disk {
-        &*self.disks[usize::from(segment_id.directory_index)]
-    }
-
-    /// Waits until a thread may read from the directory of `segment_id`.
-    pub async fn acquire_read_permit(&self, segment_id: SegmentId) -> OwnedSemaphorePermit {
-        let permits = self.read_permits[usize::from(segment_id.directory_index)].clone();
-        permits.acquire_owned().await.expect("the semaphore is never closed")
+    pub fn get_directory(&self, segment_id: SegmentId) -> &Arc<Directory> {
+        &self.directories[segment_id.directory_index.into()]
     }
 
     pub fn get_path(&self, segment_id: SegmentId) -> String {
-        format!("{}/{}", self.get_disk(segment_id).get_name(), segment_id.get_file_name())
+        format!("{}/{}", self.get_directory(segment_id).name, segment_id.get_file_name())
+    }
+
+    /// Closes `directory`, which is not writable, and its cached files. That can block for ever, so the wait is limited.
+    pub async fn close_directory(&self, directory: &Directory) {
+        let is_in_directory = |(id, _): &(SegmentId, IoMode), _: &mut _| usize::from(id.directory_index) == directory.index;
+        let handles = (directory.take_disk(), Vec::from_iter(self.open_files.lock().extract_if(is_in_directory)));
+        tokio::time::timeout(CLOSE_TIMEOUT, run_blocking(move || drop(handles))).await.ok();
     }
 
     /// Converts the `result` of `operation` on a segment's file.
@@ -158,8 +155,12 @@ impl SegmentFiles {
             return Ok(file);
         }
         drop(self.evict_files(segment_id));
-        let (disk, name) = (self.get_disk(segment_id), segment_id.get_file_name());
-        let result = if mode == IoMode::Direct { disk.open_direct_file(&name) } else { disk.open_file(&name) };
+        let (directory, name) = (self.get_directory(segment_id), segment_id.get_file_name());
+        let result = match mode {
+            _ if !directory.is_writable() => directory.get_disk().open_existing_file(&name),
+            IoMode::Direct => directory.get_disk().open_direct_file(&name),
+            IoMode::Buffered => directory.get_disk().open_file(&name),
+        };
         let file = self.check_io("open", segment_id, result)?;
         let _evicted_files = self.evict_files(segment_id);
         self.open_files.lock().insert((segment_id, mode), file.clone());
@@ -180,7 +181,7 @@ impl SegmentFiles {
     pub fn remove_file(&self, segment_id: SegmentId) -> Result<(), StoreError> {
         // Closing the last descriptor frees the blocks, which is too slow to do under the lock.
         let _files = [IoMode::Buffered, IoMode::Direct].map(|mode| self.open_files.lock().remove(&(segment_id, mode)));
-        remove_file(self.get_disk(segment_id), &segment_id.get_file_name())
+        remove_file(&*self.get_directory(segment_id).get_disk(), &segment_id.get_file_name())
     }
 
     /// Returns the segments whose last reference was dropped since the previous call.
@@ -193,14 +194,17 @@ impl SegmentFiles {
 pub(crate) struct Segment {
     pub id: SegmentId,
     pub files: Arc<SegmentFiles>,
+    pub directory: Arc<Directory>,
     live_bytes: AtomicU64,
     /// The payloads that are not yet in the file, with their offsets, in ascending order.
     pub unwritten_payloads: Mutex<VecDeque<(u32, Bytes)>>,
+    /// Those that are written and not synced, if another directory could take them after a failure.
+    pub unsynced_payloads: Mutex<VecDeque<(u32, Bytes)>>,
 }
 
 impl Segment {
     pub fn new(id: SegmentId, files: &Arc<SegmentFiles>) -> Arc<Self> {
-        Arc::new(Self { id, files: files.clone(), live_bytes: AtomicU64::new(0), unwritten_payloads: Mutex::default() })
+        Arc::new(Self { id, files: files.clone(), directory: files.get_directory(id).clone(), live_bytes: AtomicU64::new(0), unwritten_payloads: Mutex::default(), unsynced_payloads: Mutex::default() })
     }
 
     pub fn get_live_bytes(&self) -> u64 {
@@ -209,12 +213,14 @@ impl Segment {
 
     pub fn add_payload(&self, length: u32) {
         self.live_bytes.fetch_add(length.into(), Ordering::Relaxed);
+        self.directory.live_bytes.fetch_add(length.into(), Ordering::Relaxed);
         self.files.live_bytes.fetch_add(length.into(), Ordering::Relaxed);
         self.files.payload_count.fetch_add(1, Ordering::Relaxed);
     }
 
     pub fn remove_payload(&self, length: u32) {
         self.live_bytes.fetch_sub(length.into(), Ordering::Relaxed);
+        self.directory.live_bytes.fetch_sub(length.into(), Ordering::Relaxed);
         self.files.live_bytes.fetch_sub(length.into(), Ordering::Relaxed);
         self.files.payload_count.fetch_sub(1, Ordering::Relaxed);
     }
@@ -224,6 +230,10 @@ impl Segment {
         if let Some(bytes) = self.find_unwritten_bytes(offset, length) {
             return Ok(bytes);
         }
+        if self.directory.is_hung() {
+            return self.files.check_io("read", self.id, Err(std::io::ErrorKind::TimedOut.into()));
+        }
+        let _operation = self.directory.activity.start_operation(OperationKind::Read);
         let mut buffer = Buffer::allocate(length);
         let is_aligned = is_aligned(offset as usize) && is_aligned(length) && is_aligned(buffer.as_ptr().addr());
         let file = self.files.open_file(self.id, if is_aligned { preferred_mode } else { IoMode::Buffered })?;
@@ -234,18 +244,31 @@ impl Segment {
     /// Returns `length` bytes of one payload if they are in memory. It never blocks.
     pub fn try_read_cached(&self, offset: u32, length: usize) -> Option<Bytes> {
         self.find_unwritten_bytes(offset, length).or_else(|| {
-            let file = self.files.find_open_file(self.id, IoMode::Buffered)?;
+            let file = self.files.find_open_file(self.id, IoMode::Buffered).filter(|_| !self.directory.is_hung())?;
             let mut buffer = Buffer::allocate(length);
             file.try_read_cached(offset.into(), &mut buffer).then(|| buffer.into_bytes())
         })
     }
 
-    fn find_unwritten_bytes(&self, offset: u32, length: usize) -> Option<Bytes> {
-        let payloads = self.unwritten_payloads.lock();
-        let index = payloads.partition_point(|(payload_offset, _)| *payload_offset <= offset).checked_sub(1)?;
-        let (payload_offset, payload) = &payloads[index];
-        let start = (offset - payload_offset) as usize;
-        Some(payload.slice(start..start + length))
+    /// Returns `length` bytes of one payload that is not written, or not synced.
+    pub fn find_unwritten_bytes(&self, offset: u32, length: usize) -> Option<Bytes> {
+        // A payload enters the second list before it leaves the first.
+        [&self.unwritten_payloads, &self.unsynced_payloads].into_iter().find_map(|payloads| {
+            let payloads = payloads.lock();
+            let index = payloads.partition_point(|(payload_offset, _)| *payload_offset <= offset).checked_sub(1)?;
+            let (payload_offset, payload) = &payloads[index];
+            let start = (offset - payload_offset) as usize;
+            (start + length <= payload.len()).then(|| payload.slice(start..start + length))
+        })
+    }
+
+    pub fn has_unsynced_payloads(&self) -> bool {
+        [&self.unwritten_payloads, &self.unsynced_payloads].into_iter().any(|payloads| !payloads.lock().is_empty())
+    }
+
+    /// Frees the memory of the payloads. The directory must have failed.
+    pub fn discard_unsynced_payloads(&self) {
+        [&self.unwritten_payloads, &self.unsynced_payloads].into_iter().for_each(|payloads| payloads.lock().clear());
     }
 }
 

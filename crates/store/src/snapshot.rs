@@ -5,21 +5,22 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use epochfs_runtime::{Disk, record_coverage, run_blocking};
 use epochfs_types::Descriptor;
+use futures::future::join_all;
 use futures::{TryStreamExt, stream};
-use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use crate::allocator::SnapshotSize;
 use crate::error::{FilePath, remove_file};
 use crate::frame::{FrameFile, FrameReader, TARGET_BODY_BYTES};
-use crate::journal::{Journal, JournalStart, remove_older_files};
+use crate::journal::JournalStart;
 use crate::record::{SnapshotRecord, encode_value};
 use crate::replay::Replay;
+use crate::stall::OperationKind;
 use crate::store::Shared;
 use crate::{GroupMetadata, StoreError};
 
@@ -99,10 +100,11 @@ impl SnapshotWriter {
 /// Applies the snapshot's frames on several threads. Returns where the journal starts, and the snapshot's length.
 pub(crate) async fn load_snapshot<M: GroupMetadata>(
     replay: &Arc<Replay<M>>,
+    disk: &Arc<dyn Disk>,
     store_id: u64,
 ) -> Result<(JournalStart, u64), StoreError> {
-    let path = FilePath(&*replay.files.disks[0], SNAPSHOT_NAME);
-    let disk = replay.files.disks[0].clone();
+    let path = FilePath(&**disk, SNAPSHOT_NAME);
+    let disk = disk.clone();
     let reader = run_blocking(move || FrameReader::open(&disk, SNAPSHOT_NAME, store_id)).await?;
     let bodies = stream::try_unfold(reader, |mut reader| {
         run_blocking(move || Ok(reader.read_frame()?.map(<[u8]>::to_vec).map(|body| (body, reader))))
@@ -119,14 +121,15 @@ pub(crate) async fn load_snapshot<M: GroupMetadata>(
 }
 
 /// Takes a snapshot whenever the journal is long compared with the last one, or most of the last one is obsolete.
-pub(crate) async fn take_snapshots<M: GroupMetadata>(
-    shared: Arc<Shared<M>>,
-    journal: Arc<Mutex<Journal>>,
-    has_overflow: Arc<AtomicBool>,
-) -> Result<Infallible, StoreError> {
+pub(crate) async fn take_snapshots<M: GroupMetadata>(shared: Arc<Shared<M>>) -> Result<Infallible, StoreError> {
     let (log, trigger) = (&shared.log, &shared.snapshot_trigger);
+    let mut changes = log.changes.subscribe();
     loop {
-        trigger.signal.notified().await;
+        tokio::select! {
+            biased;
+            () = trigger.signal.notified() => {}
+            _ = changes.changed() => {}
+        }
         let payload_count = log.files.get_payload_count();
         let replay_cost = trigger.replay_cost.load(Ordering::Relaxed);
         let (SnapshotSize { file_bytes: snapshot_bytes, payload_count: snapshot_payload_count }, deficit_bytes) = {
@@ -138,20 +141,17 @@ pub(crate) async fn take_snapshots<M: GroupMetadata>(
         let is_obsolete =
             snapshot_bytes > log.geometry.journal_bytes && payload_count + obsolete_count < snapshot_payload_count;
         let is_journal_short = replay_cost < (snapshot_bytes / JOURNAL_DIVISOR).max(log.geometry.journal_bytes);
-        if !is_obsolete && is_journal_short && !has_overflow.load(Ordering::Relaxed) {
+        if !is_obsolete && is_journal_short && !shared.mirrors.needs_snapshot() {
             continue;
         }
-        match take_snapshot(&shared, journal.clone(), &has_overflow).await {
+        match take_snapshot(&shared).await {
             Err(error) if error.is_out_of_space() => {
                 tracing::warn!(%error, "postponing a snapshot");
-                let disk = log.files.disks[0].clone();
-                // The file does not exist if its creation failed.
-                run_blocking(move || remove_file(&*disk, TEMPORARY_SNAPSHOT_NAME)).await.ok();
                 tokio::time::sleep(FULL_RETRY_INTERVAL).await;
                 trigger.signal.notify_one();
             }
             result => {
-                let file_bytes = result?;
+                let Some(file_bytes) = result? else { continue };
                 log.state.lock().allocator.snapshot_size = SnapshotSize { file_bytes, payload_count };
                 trigger.replay_cost.fetch_sub(replay_cost, Ordering::Relaxed);
             }
@@ -159,32 +159,37 @@ pub(crate) async fn take_snapshots<M: GroupMetadata>(
     }
 }
 
-/// Returns the length of the new snapshot.
-async fn take_snapshot<M: GroupMetadata>(
-    shared: &Arc<Shared<M>>,
-    journal: Arc<Mutex<Journal>>,
-    has_overflow: &AtomicBool,
-) -> Result<u64, StoreError> {
-    let journal_bytes = shared.log.geometry.journal_bytes;
-    let writer_journal = journal.clone();
-    let start = run_blocking(move || writer_journal.lock().start_next_file(journal_bytes)).await?;
-    let writer_shared = shared.clone();
-    let file = run_blocking(move || write_snapshot(&writer_shared, start)).await?;
-    // The snapshot includes commits whose payloads may not be synced yet.
-    shared.log.sync_all().await?;
-    shared.watermarks.write_watermarks().await?;
-    let (snapshot_bytes, files) = (file.get_offset(), shared.log.files.clone());
-    run_blocking(move || file.publish_as(SNAPSHOT_NAME)).await?;
-    run_blocking(move || remove_older_files(&files.disks, start.number)).await?;
-    if has_overflow.load(Ordering::Relaxed) {
-        run_blocking(move || journal.lock().finish_overflow()).await?;
-    }
+/// Writes a snapshot to each mirror. Returns its length, or `None` if their directories have failed.
+async fn take_snapshot<M: GroupMetadata>(shared: &Arc<Shared<M>>) -> Result<Option<u64>, StoreError> {
+    let (log, (start, directories)) = (&shared.log, shared.mirrors.begin_snapshot().await?);
+    let replace_snapshot = async |directory| {
+        let writer_shared = shared.clone();
+        let write = move |disk: &Arc<dyn Disk>| {
+            let remove_partial_file = |_: &_| _ = remove_file(&**disk, TEMPORARY_SNAPSHOT_NAME);
+            write_snapshot(&writer_shared, disk, start).inspect_err(remove_partial_file)
+        };
+        let Some(file) = log.run_write(directory, OperationKind::Snapshot, write).await? else { return Ok(None) };
+        // The snapshot includes commits whose payloads may not be synced yet.
+        log.sync_all().await?;
+        shared.watermarks.write_watermarks().await?;
+        let snapshot_bytes = file.get_offset();
+        let publish = move |_: &_| file.publish_as(SNAPSHOT_NAME).map(|()| snapshot_bytes);
+        log.run_write(directory, OperationKind::Snapshot, publish).await
+    };
+    let results = join_all(directories.iter().map(|directory| replace_snapshot(directory))).await;
+    let published = directories.iter().zip(&results).filter(|(_, result)| matches!(result, Ok(Some(_))));
+    shared.mirrors.finish_snapshot(start, &Vec::from_iter(published.map(|(directory, _)| directory.index))).await?;
     record_coverage("store_snapshot");
-    Ok(snapshot_bytes)
+    // After a shortage in any directory, the next attempt waits.
+    Ok(results.into_iter().collect::<Result<Vec<_>, _>>()?.into_iter().flatten().next())
 }
 
-fn write_snapshot<M: GroupMetadata>(shared: &Shared<M>, start: JournalStart) -> Result<FrameFile, StoreError> {
-    let mut writer = SnapshotWriter::create(&shared.log.files.disks[0], shared.store_id)?;
+fn write_snapshot<M: GroupMetadata>(
+    shared: &Shared<M>,
+    disk: &Arc<dyn Disk>,
+    start: JournalStart,
+) -> Result<FrameFile, StoreError> {
+    let mut writer = SnapshotWriter::create(disk, shared.store_id)?;
     for (group, _) in shared.groups.list_groups() {
         let guard = shared.lock_group(group);
         let (position, index) = (guard.state.position, &guard.state.index);

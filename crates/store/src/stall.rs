@@ -14,16 +14,20 @@ use crate::log::Log;
 const MAX_CLOCK_STEP: Duration = Duration::from_millis(500);
 
 /// Each kind has its own counters, because the others can go on completing while it hangs.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum OperationKind {
     Read,
     Write,
     Sync,
     JournalWrite,
+    /// A short operation in the background. It can fail its directory, but is no stall of the store.
+    Probe,
+    /// It can take any time.
+    Snapshot,
 }
 
-/// By [`OperationKind`].
-const OPERATION_NAMES: [&str; 4] = ["a read", "a write", "a sync", "a journal write"];
+/// The kinds that can stall, in their order.
+const OPERATION_NAMES: [&str; 5] = ["a read", "a write", "a sync", "a journal write", "an operation"];
 
 #[derive(Default)]
 struct Counters {
@@ -31,18 +35,19 @@ struct Counters {
     completed_count: AtomicU64,
 }
 
-/// The counters of each directory and kind of operation.
-pub(crate) struct DiskActivity(Vec<Arc<Counters>>);
+/// The counters of one directory, by [`OperationKind`].
+#[derive(Default)]
+pub(crate) struct DiskActivity([Arc<Counters>; OPERATION_NAMES.len() + 1]);
 
 impl DiskActivity {
-    pub fn new(directory_count: usize) -> Self {
-        Self((0..directory_count * OPERATION_NAMES.len()).map(|_| Arc::default()).collect())
-    }
-
-    pub fn start_operation(&self, directory_index: usize, kind: OperationKind) -> PendingOperation {
-        let counters = self.0[directory_index * OPERATION_NAMES.len() + kind as usize].clone();
+    pub fn start_operation(&self, kind: OperationKind) -> PendingOperation {
+        let counters = self.0[kind as usize].clone();
         counters.pending_count.fetch_add(1, Ordering::Relaxed);
         PendingOperation(counters)
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.0.iter().all(|counters| counters.pending_count.load(Ordering::Relaxed) == 0)
     }
 }
 
@@ -72,51 +77,79 @@ pub struct Stall {
     pub cause: String,
 }
 
+/// The `completed_count` of a kind with a pending operation, and the age of that value.
+type Observation = Option<(u64, Duration)>;
+
 /// The state of [`StallDetector::poll_stall`].
 pub struct StallDetector {
     log: Arc<Log>,
     poll_time: Instant,
-    /// For each entry of [`DiskActivity`] with a pending operation, its `completed_count` and the age of that value.
-    observations: Vec<Option<(u64, Duration)>>,
+    /// By directory and [`OperationKind`].
+    observations: Vec<[Observation; OPERATION_NAMES.len()]>,
     /// Time for which a refused commit has not fitted.
     refusal_duration: Option<Duration>,
+    /// Time for which a write has waited for space in its file system.
+    shortage_duration: Option<Duration>,
 }
 
 impl StallDetector {
     pub(crate) fn new(log: Arc<Log>) -> Self {
-        let observations = vec![None; log.files.activity.0.len()];
-        Self { log, poll_time: Instant::now(), observations, refusal_duration: None }
+        Self { log, poll_time: Instant::now(), observations: Vec::new(), refusal_duration: None, shortage_duration: None }
+    }
+
+    /// Returns the time since the previous call.
+    fn observe_directories(&mut self) -> Duration {
+        let step = std::mem::replace(&mut self.poll_time, Instant::now()).elapsed().min(MAX_CLOCK_STEP);
+        self.observations.resize_with(self.log.files.directories.len(), Default::default);
+        for (observations, directory) in self.observations.iter_mut().zip(self.log.files.directories.iter()) {
+            for (observation, counters) in observations.iter_mut().zip(&directory.activity.0) {
+                let completed_count = counters.completed_count.load(Ordering::Relaxed);
+                let unchanged = observation.filter(|(previous_count, _)| *previous_count == completed_count);
+                *observation = (counters.pending_count.load(Ordering::Relaxed) > 0)
+                    .then(|| (completed_count, unchanged.map_or(Duration::ZERO, |(_, duration)| duration + step)));
+            }
+        }
+        step
+    }
+
+    /// Returns the longest stall of the directory `index` among the first `kind_count` kinds.
+    fn find_stall(&self, index: usize, kind_count: usize) -> Option<Stall> {
+        let kinds = self.observations[index].iter().zip(OPERATION_NAMES).take(kind_count);
+        let (duration, kind) = kinds.filter_map(|(observation, kind)| Some((observation.as_ref()?.1, kind))).max()?;
+        Some(Stall { duration, cause: format!("{kind} in {} does not complete", self.log.files.directories[index].name) })
+    }
+
+    /// Returns the longest stall of each directory.
+    pub(crate) fn poll_directories(&mut self) -> Vec<Option<Stall>> {
+        self.observe_directories();
+        (0..self.observations.len()).map(|index| self.find_stall(index, OPERATION_NAMES.len())).collect()
     }
 
     /// Returns the longest stall that has lasted since the previous call. Call it several times per second.
     pub fn poll_stall(&mut self) -> Option<Stall> {
-        let step = std::mem::replace(&mut self.poll_time, Instant::now()).elapsed().min(MAX_CLOCK_STEP);
-        for (observation, counters) in self.observations.iter_mut().zip(&self.log.files.activity.0) {
-            let completed_count = counters.completed_count.load(Ordering::Relaxed);
-            let unchanged = observation.filter(|(previous_count, _)| *previous_count == completed_count);
-            *observation = (counters.pending_count.load(Ordering::Relaxed) > 0)
-                .then(|| (completed_count, unchanged.map_or(Duration::ZERO, |(_, duration)| duration + step)));
-        }
-        let (is_reserve_exhausted, is_file_system_full) = {
+        let (step, directories) = (self.observe_directories(), &self.log.files.directories);
+        let (is_reserve_exhausted, full_index) = {
             let allocator = &mut self.log.state.lock().allocator;
-            (allocator.is_reserve_exhausted(), allocator.stalled_write_count > 0)
+            (allocator.is_reserve_exhausted(), (allocator.stalled_write_count > 0).then(|| allocator.find_fullest_directory()))
         };
-        self.refusal_duration =
-            is_reserve_exhausted.then(|| self.refusal_duration.map_or(Duration::ZERO, |duration| duration + step));
+        let advance = |duration: Option<Duration>| duration.map_or(Duration::ZERO, |duration| duration + step);
+        self.refusal_duration = is_reserve_exhausted.then(|| advance(self.refusal_duration));
+        self.shortage_duration = full_index.map(|_| advance(self.shortage_duration));
 
-        let disks = &self.log.files.disks;
-        let operations =
-            self.observations.iter().enumerate().filter_map(|(index, entry)| Some((entry.as_ref()?.1, Some(index))));
-        let stalls = operations.chain(self.refusal_duration.map(|duration| (duration, None)));
-        let (duration, index) = stalls.max().filter(|(duration, _)| !duration.is_zero())?;
-        let cause = match index.map(|index| (&disks[index / OPERATION_NAMES.len()], index % OPERATION_NAMES.len())) {
-            Some((disk, _)) if is_file_system_full => format!("the file system of {} is full", disk.get_name()),
-            Some((disk, kind)) => format!("{} in {} does not complete", OPERATION_NAMES[kind], disk.get_name()),
-            None => {
-                let names: Vec<_> = disks.iter().map(|disk| disk.get_name()).collect();
-                format!("no space is left in {}, not even the reserve", names.join(", "))
-            }
-        };
-        Some(Stall { duration, cause })
+        let refusal = self.refusal_duration.map(|duration| {
+            let names = Vec::from_iter(directories.iter_writable().map(|directory| directory.name.as_str()));
+            Stall { duration, cause: format!("no space is left in {}, not even the reserve", names.join(", ")) }
+        });
+        let shortage = self.shortage_duration.zip(full_index).map(|(duration, index)| Stall {
+            duration,
+            cause: format!("the file system of {} is full", directories[index].name),
+        });
+        // Only reads wait for a failed directory, and none for a hung one.
+        let operations = directories.iter().take(self.observations.len()).filter_map(|directory| {
+            let kind_count = if directory.is_writable() { OperationKind::Probe as usize } else { 1 };
+            self.find_stall(directory.index, kind_count).filter(|_| !directory.is_hung())
+        });
+        let stalls = refusal.into_iter().chain(operations).chain(shortage);
+        stalls.max_by_key(|stall| stall.duration).filter(|stall| !stall.duration.is_zero())
     }
 }

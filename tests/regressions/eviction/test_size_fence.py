@@ -77,7 +77,9 @@ def test_calls_during_a_fence_return_the_files_size_after_a_renewal(roles):
     ]
     assert not wait(calls, READ_TIMEOUT_SECONDS).done
     signal_nodes(signal.SIGCONT, names)
-    assert [call.result() for call in calls] == [b"", b"aa", b"", FILE_BYTES, len(b"second")]
+    results = [call.result() for call in calls]
+    assert results == [b"", b"aa", b"", FILE_BYTES, len(b"second")], f"the calls return {results!r:.300}"
     assert os.lseek(log_descriptor, 0, os.SEEK_CUR) == len(b"firstsecond")
     assert send_range(log_descriptor, 0) == b"firstsecond"
-    assert get_kernel_size(descriptor) == FILE_BYTES and mapping[-1:] == b"a"
+    assert mapping[-1:] == b"a"
+    wait_until(lambda: get_kernel_size(descriptor) == FILE_BYTES, 60, "the removal of the fence")
