@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use epochfs_runtime::{DirectoryDisk, Disk};
 use epochfs_types::ClusterId;
 
@@ -30,7 +30,7 @@ pub fn open_data_directory(path: &Path, role: NodeRole, cluster_id: ClusterId) -
             let marker = disk.open_file(&format!("{expected_owner}{MARKER_SUFFIX}"));
             marker
                 .and_then(|_| disk.sync_directory())
-                .map_err(|error| anyhow::anyhow!("cannot write to {}: {error}", path.display()))?;
+                .with_context(|| format!("cannot write to {}", path.display()))?;
         }
     }
     Ok(disk)

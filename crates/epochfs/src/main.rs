@@ -3,6 +3,7 @@
 mod arguments;
 mod commands;
 mod credential_follower;
+mod data_directories;
 mod network_settings;
 mod output;
 mod page_guard;

@@ -113,6 +113,8 @@ pub enum Safeguard {
     StopAvailability,
     /// `ok-to-stop` fails while a server is catching up.
     StopAfterRecovery,
+    /// The failure of a server ends the maintenance of all others.
+    MaintenanceAbort,
     /// `remove --lost` keeps the last copy of any data.
     LastCopyCheck,
     /// An empty map service serves only its creation, the storage servers' offers and its restore.

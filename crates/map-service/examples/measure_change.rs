@@ -71,6 +71,7 @@ async fn start_server(service: ServiceClient, index: u64) -> Result<Box<dyn List
         peer_latencies: Vec::new(),
         stall: None,
         saved_revision: None,
+        inactive_disks: Vec::new(),
     };
     spawn(async move {
         while service.call_leader(&heartbeat, TIMEOUT).await.is_ok() {

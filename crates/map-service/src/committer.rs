@@ -26,6 +26,7 @@ fn is_requested_by_operator(operation: &Operation) -> bool {
             | Operation::ChangeCredentials(CredentialOperation::Revoke(_))
             | Operation::ChangeNamespace(NamespaceOperation::Abandon(_))
             | Operation::SetMigration(_)
+            | Operation::SetMaintenance(_)
             | Operation::SetCoding(_)
             | Operation::ContinueWithoutServers(_)
             | Operation::DiscardLostData(_)

@@ -7,7 +7,7 @@ use epochfs_map::{ClusterMap, MapDelta, MigrationSettings, RoutingDelta};
 use epochfs_protocol::admin::{
     AdminRefusal, ChangeReport, ChangeServers, CheckStop, ContinuationReport, ContinueWithoutServers, CorruptData,
     DamagedGroup, DiscardLostData, GetHistory, GetMap, GetStatus, History, ListCorruptData, ListDamagedGroups,
-    RaiseMapVersion, SetMigration, Status, rank_diagnoses,
+    RaiseMapVersion, SetMaintenance, SetMigration, Status, rank_diagnoses,
 };
 use epochfs_protocol::map::{
     Capacity, EndSessions, GetCapacity, GetRevision, GetUnrepairableData, Heartbeat, HeartbeatResponse, RegisterServer,
@@ -19,16 +19,17 @@ use epochfs_protocol::storage::GetRouting;
 use epochfs_protocol::{LeaderResponse, Method};
 use epochfs_runtime::run_blocking;
 use epochfs_transport::Router;
-use epochfs_types::{Epoch, Revision};
+use epochfs_types::{Epoch, Revision, ServerId};
 use tokio::time::{Instant, timeout};
 
 use crate::backup::LOST_STATE_REFUSAL;
+use crate::coded_reports::CodedSummary;
 use crate::detector::SILENT_TIME;
 use crate::leader::Observations;
 use crate::offers::MapPosition;
 use crate::replica::View;
 use crate::service::Service;
-use crate::state::{MapState, Operation, Outcome, PoolSpace, validate_labels};
+use crate::state::{MaintenanceRequest, MapState, Operation, Outcome, PoolSpace, validate_labels};
 use crate::status;
 
 pub const WATCH_TIMEOUT: Duration = Duration::from_secs(2);
@@ -56,6 +57,7 @@ impl Service {
         self.add_method(router, Self::get_map);
         self.add_method(router, Self::change_servers);
         self.add_method(router, Self::check_stop);
+        self.add_method(router, Self::set_maintenance);
         self.add_method(router, Self::set_migration);
         self.add_method(router, Self::set_coding);
         self.add_method(router, Self::record_coded_reports);
@@ -252,6 +254,7 @@ impl Service {
             unreachable_pairs: observations.detector.list_unreachable_pairs(),
             coded: observations.coded_reports.create_summary(&state),
             overdue_revision: observations.detector.get_overdue_revision(),
+            inactive_disks: observations.inactive_disks.clone(),
             stalls: observations.detector.list_stalls(),
             client_request_count: self.metrics.client_map_requests.get(),
         })?;
@@ -305,16 +308,32 @@ impl Service {
         if let Err(refusal) = self.check_awaited_witnesses(&[]).await? {
             return Ok(Err(refusal));
         }
+        let (view, silent_ids, coded) = self.observe_failures().await?;
+        Ok(run_blocking(move || status::check_stop(&view.state, &names, &silent_ids, &coded)).await)
+    }
+
+    async fn set_maintenance(self: Arc<Self>, request: SetMaintenance) -> LeaderResponse<Result<(), AdminRefusal>> {
+        if let Err(refusal) = self.check_awaited_witnesses(&[]).await? {
+            return Ok(Err(refusal));
+        }
+        let (_, silent_ids, coded) = self.observe_failures().await?;
+        let operation = Operation::SetMaintenance(Box::new(MaintenanceRequest { request, silent_ids, coded }));
+        match self.commit_command(self.create_informed_command(operation)?).await? {
+            Outcome::MaintenanceSet(result) => Ok(result),
+            outcome => unreachable!("a maintenance has the outcome {outcome:?}"),
+        }
+    }
+
+    /// Returns a view, the silent servers and the state of the coded data, which include each stop before the call.
+    async fn observe_failures(&self) -> LeaderResponse<(Arc<View>, Vec<ServerId>, CodedSummary)> {
         self.node.confirm_leadership().await?;
         // In a rolling restart, the previous server has stopped just before this request. The detector must notice.
         self.wait_for_silence_detection().await?;
         self.node.confirm_leadership().await?;
-        // While a group recovers, it may be unable to report, and no running server may stop in any case.
-        let is_recovered =
-            |state: &MapState| state.map.groups.iter().all(|group| state.has_three_complete_members(group));
-        let (view, coded) = self.wait_for_coded_reports(is_recovered(&self.get_view().state)).await?;
-        let silent_ids = self.access_observations(|observations| observations.detector.list_silent_servers())?;
-        Ok(run_blocking(move || status::check_stop(&view.state, &names, &silent_ids, &coded)).await)
+        // While a group changes, it may be unable to report, and no running server may stop in any case.
+        let is_settled = self.get_view().state.map.groups.iter().all(|group| group.proposal.is_none());
+        let (view, coded) = self.wait_for_coded_reports(is_settled).await?;
+        Ok((view, self.access_observations(|observations| observations.detector.list_silent_servers())?, coded))
     }
 
     /// Waits until the detector lists each server that has stopped by now. Its clock lags while the leader is slow.

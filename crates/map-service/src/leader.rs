@@ -21,6 +21,7 @@ use crate::pool_load::PoolLoad;
 use crate::service::Service;
 use crate::space_monitor::SpaceMonitor;
 use crate::state::{MapState, Operation};
+use crate::status::InactiveDisks;
 use crate::supersession::ReportedRevision;
 use crate::traffic::Traffic;
 
@@ -43,6 +44,7 @@ pub struct Observations {
     pub reported_revisions: BTreeMap<ServerId, ReportedRevision>,
     /// The servers that have asked to register while the map was not confirmed.
     pub registering_names: BTreeSet<String>,
+    pub inactive_disks: InactiveDisks,
 }
 
 impl Observations {
@@ -50,7 +52,7 @@ impl Observations {
         Self { offers: MapOffers::new(revision), ..Self::default() }
     }
 
-    pub fn record_heartbeat(&mut self, state: &MapState, heartbeat: Heartbeat) {
+    pub fn record_heartbeat(&mut self, state: &MapState, mut heartbeat: Heartbeat) {
         if state.is_current(heartbeat.member) {
             if heartbeat.revision <= self.offers.published_revision {
                 let revision = heartbeat.saved_revision.unwrap_or(heartbeat.revision).min(heartbeat.revision);
@@ -58,6 +60,7 @@ impl Observations {
                 self.reported_revisions.insert(heartbeat.member.server_id, report);
             }
             self.traffic.record_statistics(heartbeat.member, heartbeat.statistics);
+            self.inactive_disks.insert(heartbeat.member.server_id, std::mem::take(&mut heartbeat.inactive_disks));
             self.detector.record_heartbeat(heartbeat);
         }
     }
@@ -104,6 +107,7 @@ impl Service {
             result = self.monitor_holders() => result,
             result = self.detect_failures() => result,
             result = self.commit_reports() => result,
+            result = self.finish_maintenance() => result,
             result = self.sample_traffic() => result,
             result = self.poll_server_epochs() => result,
             never = self.log_epochs() => match never {},
@@ -162,6 +166,15 @@ impl Service {
             let command = self.create_informed_command(Operation::RecordReports)?;
             if !command.reports.is_empty() {
                 self.commit_command(command).await?;
+            }
+        }
+    }
+
+    async fn finish_maintenance(&self) -> LeaderResponse<Infallible> {
+        loop {
+            sleep(HEARTBEAT_INTERVAL).await;
+            if !self.get_view().state.list_finished_maintenance(get_wall_time()).is_empty() {
+                self.commit_operation(Operation::FinishMaintenance).await?;
             }
         }
     }

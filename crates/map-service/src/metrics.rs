@@ -2,7 +2,9 @@
 
 use std::sync::{Arc, Weak};
 
-use epochfs_protocol::admin::{Health, Status};
+use epochfs_protocol::admin::{DiagnosisKind, Health, ServerStatus, Status};
+use epochfs_protocol::disks::DiskState;
+use epochfs_types::escape_label_value;
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric};
 use prometheus_client::metrics::MetricType;
@@ -11,6 +13,7 @@ use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
 
 use crate::service::Service;
+use crate::status::iter_inactive_disks;
 
 #[derive(Default)]
 pub struct Metrics {
@@ -40,6 +43,21 @@ impl Collector for StatusCollector {
         ];
         if let Ok(status) = service.create_status() {
             gauges.extend(list_status_gauges(&status));
+            let is_pool_full = status.diagnoses.iter().any(|diagnosis| diagnosis.kind == DiagnosisKind::PoolFull);
+            gauges.push(("pool_full", "1 while writes fail for lack of space", is_pool_full.into()));
+            encode_server_gauges(&status, &mut encoder)?;
+            let disks =
+                service.access_observations(|observations| observations.inactive_disks.clone()).unwrap_or_default();
+            let help = "1 for each disk that has failed, and is not replaced";
+            let mut family = encoder.encode_descriptor("disk_failed", help, None, MetricType::Gauge)?;
+            for (server, disk) in
+                iter_inactive_disks(&view.state, &disks).filter(|(_, disk)| disk.state == DiskState::Failed)
+            {
+                let labels =
+                    [("server", &server.name), ("rack", &server.failure_domain), ("directory", &disk.directory)];
+                ConstGauge::new(1u64)
+                    .encode(family.encode_family(&labels.map(|(key, value)| (key, escape_label_value(value))))?)?;
+            }
             let help = "Bytes that drains, rebalancing and repair have copied since the cluster was formatted";
             let descriptor = encoder.encode_descriptor("migration_moved_bytes", help, None, MetricType::Counter)?;
             ConstCounter::new(status.migration.moved_bytes).encode(descriptor)?;
@@ -48,6 +66,28 @@ impl Collector for StatusCollector {
             ConstGauge::new(value).encode(encoder.encode_descriptor(name, help, None, MetricType::Gauge)?)
         })
     }
+}
+
+/// Encodes one gauge of each kind for each server in service, with the names that the commands take.
+fn encode_server_gauges(status: &Status, encoder: &mut DescriptorEncoder) -> std::fmt::Result {
+    type GetValue = fn(&ServerStatus) -> u64;
+    let gauges: [(&str, &str, GetValue); 6] = [
+        ("server_down", "1 while the server is down", |entry| entry.server.down_since.is_some().into()),
+        ("server_excluded", "1 while it runs, and gets no new writes", |entry| entry.exclusion_reason.is_some().into()),
+        ("server_maintenance", "1 during its maintenance", |entry| entry.server.maintenance.is_some().into()),
+        ("server_capacity_bytes", "Bytes that it can store", |entry| entry.server.capacity_bytes),
+        ("server_available_bytes", "Bytes that it can still accept", |entry| entry.statistics.available_bytes),
+        ("server_corrupt_extents", "Unreadable extents since its start", |entry| entry.statistics.corrupt_extent_count),
+    ];
+    for (name, help, get_value) in gauges {
+        let mut family = encoder.encode_descriptor(name, help, None, MetricType::Gauge)?;
+        for entry in status.servers.iter().filter(|entry| entry.server.is_in_service()) {
+            let labels = [("server", &entry.server.name), ("rack", &entry.server.failure_domain)];
+            let labels = labels.map(|(key, value)| (key, escape_label_value(value)));
+            ConstGauge::new(get_value(entry)).encode(family.encode_family(&labels)?)?;
+        }
+    }
+    Ok(())
 }
 
 fn list_status_gauges(status: &Status) -> [(&'static str, &'static str, u64); 20] {

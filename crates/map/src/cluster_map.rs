@@ -60,6 +60,20 @@ pub struct Server {
     /// Whether it was active when it was declared lost or got another disk. No drain has then promised three copies.
     #[serde(with = "epochfs_types::since_v4")]
     pub was_active_at_loss: bool,
+    /// Set while an approved stop is in effect. Its data is then not repaired.
+    #[serde(with = "epochfs_types::since_v4")]
+    pub maintenance: Option<Maintenance>,
+}
+
+/// A planned stop of a server. The times are the map service's wall times.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Maintenance {
+    /// The time of the approval.
+    pub start_time: SystemTime,
+    /// The time at which it ends at the latest.
+    pub end_time: SystemTime,
+    /// Whether the server has been down, or has restarted. The maintenance then ends when it is healthy.
+    pub has_stopped: bool,
 }
 
 /// A period for which a server is not healthy.

@@ -11,7 +11,9 @@ mod planner;
 mod routing;
 mod spares;
 
-pub use cluster_map::{ClusterMap, Exclusion, MapDelta, MigrationSettings, RESTORE_MARGIN, Server, ServerState};
+pub use cluster_map::{
+    ClusterMap, Exclusion, Maintenance, MapDelta, MigrationSettings, RESTORE_MARGIN, Server, ServerState,
+};
 pub use coding::{CodingSettings, HolderPlacement, WidthLimit};
 pub use credentials::{Credential, CredentialKind, CredentialTable, Revocation};
 pub use group::{

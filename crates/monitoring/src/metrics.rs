@@ -7,6 +7,7 @@ use axum::extract::State;
 use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
 use axum::routing::get;
+use epochfs_types::escape_label_value;
 use parking_lot::Mutex;
 use procfs::process::Process;
 use procfs::{ProcResult, WithCurrentSystemInfo};
@@ -33,11 +34,6 @@ pub fn create_registry(name: &str, role: &str) -> SharedRegistry {
     registry.register("node", "Identity of the process", Info::new(labels));
     registry.register_collector(Box::new(ProcessCollector));
     Arc::new(Mutex::new(registry))
-}
-
-/// The encoder writes label values as they are.
-fn escape_label_value(value: &str) -> String {
-    value.replace('\\', "\\\\").replace('"', "\\\"").replace('\n', "\\n")
 }
 
 /// Serves `registry` at `/metrics`.

@@ -19,6 +19,7 @@ crate::define_methods! {
     402, Client: GetMap => LeaderResponse<Arc<MapDelta>>;
     403, Administrator: ChangeServers => LeaderResponse<Result<ChangeReport, AdminRefusal>>;
     404, Administrator: CheckStop => LeaderResponse<Result<(), AdminRefusal>>;
+    440, Administrator: SetMaintenance => LeaderResponse<Result<(), AdminRefusal>>;
     405, Administrator: SetMigration => LeaderResponse<Result<MigrationSettings, AdminRefusal>>;
     406, Administrator: ListDamagedGroups => LeaderResponse<Vec<DamagedGroup>>;
     407, Administrator: ReadMapBackup => LeaderResponse<Vec<u8>>;
@@ -41,6 +42,15 @@ pub struct CreateCluster;
 /// Raises the map's feature version. The caller has checked that the running nodes support it.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct RaiseMapVersion(pub FeatureVersion);
+
+/// Starts or extends a planned stop if [`CheckStop`] approves it, atomically with that check. It needs feature version 4.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SetMaintenance {
+    /// Names of the servers.
+    pub names: Vec<String>,
+    /// `None` ends their maintenance.
+    pub duration: Option<Duration>,
+}
 
 /// The reason for a refusal. The text names the values and the remedy.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -229,6 +239,10 @@ pub enum DiagnosisKind {
     CreationAwaited,
     /// A server that `continue-without` has skipped has saved writes that its groups lack.
     WritesAbandoned,
+    /// A server continues without one of its disks.
+    DiskFailed,
+    /// A stop of some servers is planned.
+    ServerMaintenance,
 }
 
 impl DiagnosisKind {
@@ -252,6 +266,8 @@ impl DiagnosisKind {
             | Self::MigrationPaused
             | Self::MigrationStalled
             | Self::ServerStandby
+            | Self::DiskFailed
+            | Self::ServerMaintenance
             | Self::ClientSilent => Health::Ok,
         }
     }

@@ -116,6 +116,9 @@ pub struct Heartbeat {
     /// Bytes that the sender has read for other servers, or stored for conversions, since the start of its incarnation.
     #[serde(with = "epochfs_types::since_v4")]
     pub transferred_bytes: u64,
+    /// The sender's disks that have failed, or are being emptied.
+    #[serde(with = "epochfs_types::since_v4")]
+    pub inactive_disks: Vec<crate::disks::DiskReport>,
     /// The sender's own load.
     #[serde(with = "epochfs_types::since_v4")]
     pub load: Load,

@@ -130,7 +130,7 @@ pub struct DirectoryDisk {
     path: PathBuf,
     /// Holds an exclusive `flock`, so that two nodes cannot use one directory.
     directory: File,
-    device_id: u64,
+    mount_point: String,
     file_system_id: u64,
     /// Whether the file system is tmpfs, which has no disk to wait for.
     is_in_memory: bool,
@@ -156,8 +156,9 @@ impl DirectoryDisk {
         }
         let is_in_memory =
             rustix::fs::fstatfs(&directory).map_err(|error| add_path(error.into()))?.f_type == TMPFS_TYPE;
-        let file_system_id = identify_free_space(&directory, find_mount_point(&path, device_id)).map_err(add_path)?;
-        Ok(Self { path, directory, device_id, file_system_id, is_in_memory })
+        let mount_point = find_mount_point(&path, device_id);
+        let file_system_id = identify_free_space(&directory, mount_point).map_err(add_path)?;
+        Ok(Self { mount_point: mount_point.display().to_string(), path, directory, file_system_id, is_in_memory })
     }
 
     fn open_with_flags(&self, name: &str, flags: OFlags) -> io::Result<Arc<dyn DiskFile>> {
@@ -238,7 +239,7 @@ impl Disk for DirectoryDisk {
     }
 
     fn get_mount_point(&self) -> Option<String> {
-        Some(find_mount_point(&self.path, self.device_id).display().to_string())
+        Some(self.mount_point.clone())
     }
 
     fn get_file_system_id(&self) -> Option<u64> {
@@ -315,7 +316,8 @@ mod tests {
     fn every_parent_of_a_new_nested_directory_is_opened_for_its_sync() {
         let root = tempfile::tempdir().unwrap();
         let disk = DirectoryDisk::open(&root.path().join("first/second/data")).unwrap();
-        let ancestors = open_ancestors(&disk.path, disk.device_id).map(|file| file.unwrap().metadata().unwrap().ino());
+        let ancestors = open_ancestors(&disk.path, root.path().metadata().unwrap().dev())
+            .map(|file| file.unwrap().metadata().unwrap().ino());
         let expected_inodes =
             ["first/second", "first", ""].map(|name| root.path().join(name).metadata().unwrap().ino());
         assert_eq!(ancestors.take(3).collect::<Vec<_>>(), expected_inodes);

@@ -87,6 +87,9 @@ fn list_copies(server_ids: impl Iterator<Item = ServerId>, view: &View) -> Vec<C
     let servers = server_ids.filter_map(|server_id| view.servers.get(&server_id));
     let copies = servers.filter(|server| server.state != ServerState::Lost).map(|server| {
         let Some(exclusion) = server.exclusion else { return CompleteCopy::Healthy };
+        if server.maintenance.is_some() && server.state == ServerState::Active {
+            return CompleteCopy::Maintained;
+        }
         // A clock that is behind the map service's cannot tell the duration, and must not postpone the repair.
         let duration = get_wall_time().duration_since(exclusion.start_time);
         let is_recent = duration.is_ok_and(|duration| duration < view.migration.repair_delay);
@@ -110,15 +113,22 @@ fn keeps_write_reserve(row: &Group, view: &View, priority: Option<Priority>) -> 
 #[derive(Clone, Copy)]
 enum CompleteCopy {
     Healthy,
-    Excluded { is_reachable: bool, may_return: bool },
+    Excluded {
+        is_reachable: bool,
+        may_return: bool,
+    },
+    /// It is excluded during a planned stop.
+    Maintained,
 }
 
 fn select_priority(copies: &[CompleteCopy]) -> Option<Priority> {
-    use CompleteCopy::{Excluded, Healthy};
+    use CompleteCopy::{Excluded, Healthy, Maintained};
     let count_copies = |is_counted: fn(&&CompleteCopy) -> bool| copies.iter().filter(is_counted).count();
     let healthy_count = count_copies(|copy| matches!(copy, Healthy));
-    let returning_count = count_copies(|copy| matches!(copy, Excluded { may_return: true, .. }));
+    let returning_count = count_copies(|copy| matches!(copy, Excluded { may_return: true, .. } | Maintained));
+    let maintained_count = count_copies(|copy| matches!(copy, Maintained));
     match count_copies(|copy| matches!(copy, Healthy | Excluded { is_reachable: true, .. })) {
+        _ if healthy_count < REPLICA_COUNT && healthy_count + maintained_count >= REPLICA_COUNT => None,
         0 | 1 => Some(Priority::LastCopy),
         _ if healthy_count < REPLICA_COUNT && healthy_count + returning_count >= REPLICA_COUNT => None,
         REPLICA_COUNT.. => Some(Priority::Migration),

@@ -1,7 +1,9 @@
 //! Reports this server's liveness, statistics and view of its peers to the map service.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
+use epochfs_protocol::disks::DiskState;
 use epochfs_protocol::map::{
     CodingStatistics, HEARTBEAT_INTERVAL, Heartbeat, MIN_STALL_TIMEOUT, ServerStatistics, StoreStall,
 };
@@ -16,11 +18,13 @@ use crate::space::Space;
 pub struct HeartbeatSender {
     node: Arc<Node>,
     space: Arc<Space>,
+    /// Number of disks at the last heartbeat.
+    disk_count: AtomicUsize,
 }
 
 impl HeartbeatSender {
     pub fn new(node: &Arc<Node>, space: &Arc<Space>) -> Arc<Self> {
-        Arc::new(Self { node: node.clone(), space: space.clone() })
+        Arc::new(Self { disk_count: AtomicUsize::new(0), node: node.clone(), space: space.clone() })
     }
 
     /// Runs on its own thread and connection, and takes no lock that is held across bulk work.
@@ -58,6 +62,10 @@ impl HeartbeatSender {
     fn create_heartbeat(&self, stall: Option<StoreStall>) -> Heartbeat {
         let (usage, metrics) = (self.space.withheld.apply_to_usage(self.space.get_store_usage()), &self.node.metrics);
         metrics.update_directories(&self.node.groups.store.list_directories());
+        let mut inactive_disks = self.node.list_disks();
+        let has_changed = self.disk_count.swap(inactive_disks.len(), Ordering::Relaxed) != inactive_disks.len();
+        metrics.update_disks(&inactive_disks, has_changed);
+        inactive_disks.retain(|disk| !matches!(disk.state, DiskState::Active | DiskState::Drained));
         metrics.capacity_bytes.set(usage.capacity_bytes as i64);
         metrics.stored_bytes.set(usage.stored_bytes as i64);
         metrics.fragment_bytes.set(usage.fragment_bytes as i64);
@@ -107,6 +115,7 @@ impl HeartbeatSender {
             load: self.node.pacer.get_own_load(),
             peer_latencies,
             stall,
+            inactive_disks,
             saved_revision: Some(self.node.map_saver.get_saved_revision()),
             transferred_bytes: metrics.transfer_read_bytes.get() + metrics.conversion_stored_bytes.get(),
         }

@@ -11,7 +11,7 @@
 //! | Requests for other servers | `relay` |
 //! | Configuration changes | `coordinator`, `staging` |
 //! | Copying between servers | `transfer`, `transfer_source`, `backfill`, `pacer` |
-//! | Maintenance | `deletion`, `scrub`, `repair`, `unrepairable`, `survey` |
+//! | Maintenance | `deletion`, `disks`, `scrub`, `repair`, `unrepairable`, `survey` |
 
 mod admission;
 mod append;
@@ -22,6 +22,7 @@ mod coded;
 mod confirmation;
 mod coordinator;
 mod deletion;
+mod disks;
 mod end_offset;
 mod failure_log;
 mod fair_queue;
@@ -69,7 +70,7 @@ use std::time::Duration;
 
 pub use coded::CodingIntervals;
 use epochfs_store::StoreError;
-pub use epochfs_store::StoreOptions;
+pub use epochfs_store::{DiskOpener, StoreOptions};
 use epochfs_transport::TransportError;
 use epochfs_types::{ClusterId, MAX_EXTENT_BYTES};
 pub use group::StoredReplica;
@@ -150,9 +151,6 @@ pub enum Error {
     /// The store's identity is not in a known format.
     #[error("cannot decode the server record of the data directory: {0}")]
     ServerRecord(String),
-    /// The first directory is a copy, and cannot be marked as the original.
-    #[error("cannot write the file `identity` of the first data directory: {0}")]
-    IdentityRecord(String),
     /// The store belongs to another cluster.
     #[error("the data directory belongs to cluster {stored_cluster_id}, but the credentials to cluster {cluster_id}")]
     ForeignStore {

@@ -1,16 +1,19 @@
 //! Saves each revision of the map in the background.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use epochfs_map::{ClusterMap, MapDelta};
-use epochfs_runtime::{Disk, run_blocking};
+use epochfs_store::{IndexDisk, Store};
 use epochfs_types::Revision;
+use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout};
 
 use crate::failure_log::FailureLog;
+use crate::group::StoredReplica;
 use crate::map_file::MapFile;
 
 /// A server whose disk is slow, hung or full must still follow the map. A restore detects what it has not saved.
@@ -24,17 +27,17 @@ struct Progress {
     overdue_revision: Revision,
 }
 
-/// Holds the newest map that the server has received, and writes it to a [`MapFile`].
+/// Holds the newest map that the server has received, and writes it to a [`MapFile`] beside each copy of the index.
 pub struct MapSaver {
-    disk: Arc<dyn Disk>,
+    store: Store<StoredReplica>,
     map: Mutex<ClusterMap>,
     changed: Notify,
     progress: watch::Sender<Progress>,
 }
 
 impl MapSaver {
-    pub fn new(disk: Arc<dyn Disk>) -> Arc<Self> {
-        Arc::new(Self { disk, map: Mutex::default(), changed: Notify::new(), progress: watch::Sender::default() })
+    pub fn new(store: Store<StoredReplica>) -> Arc<Self> {
+        Arc::new(Self { store, map: Mutex::default(), changed: Notify::new(), progress: watch::Sender::default() })
     }
 
     pub fn read_map<T>(&self, read: impl FnOnce(&ClusterMap) -> T) -> T {
@@ -66,26 +69,43 @@ impl MapSaver {
     }
 
     pub async fn save_maps(self: Arc<Self>) {
-        let (mut open_file, failure_log) = (None::<MapFile>, FailureLog::default());
+        let (mut open_files, failure_log) = (BTreeMap::<usize, MapFile>::new(), FailureLog::default());
+        let mut directory_changes = self.store.watch_directories();
         loop {
-            self.changed.notified().await;
-            let (file, disk) = (open_file.take().filter(|file| !file.is_full()), self.disk.clone());
-            let delta = self.map.lock().compute_delta(file.as_ref().map_or(Revision(0), MapFile::get_revision));
-            let save_delta = move || match file {
-                Some(file) => file.append_delta(&delta),
-                None => MapFile::create(&*disk, &delta),
-            };
-            match run_blocking(save_delta).await {
-                Ok(file) => {
-                    self.progress.send_modify(|progress| progress.saved_revision = file.get_revision());
-                    open_file = Some(file);
-                }
-                Err(error) => {
-                    failure_log.log_failure("save the map", format_args!("{}: {error}", self.disk.get_name()));
-                    sleep(RETRY_DELAY).await;
-                    self.changed.notify_one();
+            tokio::select! {
+                biased;
+                () = self.changed.notified() => {}
+                _ = directory_changes.changed(), if !open_files.is_empty() => {}
+            }
+            let disks = self.store.list_index_disks();
+            let results =
+                join_all(disks.iter().map(|disk| self.save_map(disk, open_files.remove(&disk.get_id())))).await;
+            open_files.clear();
+            for (disk, result) in disks.iter().zip(results) {
+                match result.transpose() {
+                    Ok(file) => open_files.extend(file.map(|file| (disk.get_id(), file))),
+                    Err(error) => failure_log.log_failure("save the map", format_args!("{}: {error}", disk.get_name())),
                 }
             }
+            // A copy that a full disk lacks is written with the next revision.
+            if let Some(revision) = open_files.values().map(MapFile::get_revision).min() {
+                self.progress.send_modify(|progress| progress.saved_revision = revision);
+            } else {
+                sleep(RETRY_DELAY).await;
+                self.changed.notify_one();
+            }
         }
+    }
+
+    /// Returns `None` if `disk` has failed.
+    async fn save_map(&self, disk: &IndexDisk, file: Option<MapFile>) -> Option<std::io::Result<MapFile>> {
+        let file = file.filter(|file| !file.is_full());
+        let delta = self.map.lock().compute_delta(file.as_ref().map_or(Revision(0), MapFile::get_revision));
+        let save_delta = move |disk: &dyn epochfs_runtime::Disk| match file {
+            Some(file) if file.get_revision() == delta.revision => Ok(file),
+            Some(file) => file.append_delta(&delta),
+            None => MapFile::create(disk, &delta),
+        };
+        disk.run_operation(save_delta).await
     }
 }

@@ -2,6 +2,7 @@
 
 use std::sync::atomic::AtomicU64;
 
+use epochfs_protocol::disks::{DiskReport, DiskState};
 use epochfs_store::DirectoryStatistics;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
@@ -19,8 +20,11 @@ macro_rules! create_metric {
     };
 }
 
-/// One counter for each data directory. The label is the directory's index in the configuration.
+/// One counter for each data directory. The label is the directory's index, in the order of addition.
 type DirectoryCounters = Family<[(&'static str, u64); 1], Counter<f64, AtomicU64>>;
+
+/// One gauge for each data directory. The label is the directory's path.
+type DiskGauges = Family<[(&'static str, String); 1], Gauge>;
 
 macro_rules! define_metrics {
     ($($name:ident: $kind:ident = $help:literal,)*) => {
@@ -55,13 +59,16 @@ define_metrics! {
     directory_write_seconds: DirectoryCounters = "Sum of the latencies of those writes",
     directory_syncs: DirectoryCounters = "Syncs of file data in a data directory",
     directory_sync_seconds: DirectoryCounters = "Sum of the latencies of those syncs",
+    disk_failed: DiskGauges = "1 while a data directory has failed, and is not replaced",
+    disk_stored_bytes: DiskGauges = "Bytes of file data in a data directory",
+    disk_available_bytes: DiskGauges = "Bytes of new file data that a data directory can accept",
     client_written_bytes: Counter = "Bytes accepted from clients as a primary",
     claim_requests: Counter = "Requests for claims on ranges of shared files",
     client_read_bytes: Counter = "Bytes returned to clients",
     write_duration_seconds: Histogram = "Time from the receipt of a replicated write or a commit until it is saved",
     put_duration_seconds: Histogram = "Time from the receipt of a fragment until it is synced",
     stale_requests: Counter = "Client requests refused for an old epoch",
-    relayed_requests: Counter = "Requests forwarded to a server that their sender cannot reach",
+    relayed_requests: Counter = "Requests forwarded to a server that answers, and that their sender cannot reach",
     tail_bytes: Counter = "Bytes received in tail transfers",
     transfer_read_bytes: Counter = "Bytes read for tail transfers, backfill, conversions and rebuilds",
     backfill_moved_bytes: Counter = "Bytes received by backfill, or as rebuilt fragments",
@@ -83,6 +90,22 @@ define_metrics! {
 }
 
 impl Metrics {
+    /// A replaced disk precedes the one that has its path. With `has_changed`, the gauges of former disks end.
+    pub fn update_disks(&self, disks: &[DiskReport], has_changed: bool) {
+        if has_changed {
+            [&self.disk_failed, &self.disk_stored_bytes, &self.disk_available_bytes]
+                .into_iter()
+                .for_each(Family::clear);
+        }
+        let get_label = |disk: &DiskReport| [("directory", epochfs_types::escape_label_value(&disk.directory))];
+        let disks = std::collections::BTreeMap::from_iter(disks.iter().map(|disk| (get_label(disk), disk)));
+        for (label, disk) in disks {
+            self.disk_failed.get_or_create(&label).set((disk.state == DiskState::Failed).into());
+            self.disk_stored_bytes.get_or_create(&label).set(disk.stored_bytes as i64);
+            self.disk_available_bytes.get_or_create(&label).set(disk.available_bytes as i64);
+        }
+    }
+
     pub fn update_directories(&self, directories: &[DirectoryStatistics]) {
         for (index, statistics) in (0..).zip(directories) {
             for (counters, total) in [

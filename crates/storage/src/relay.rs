@@ -71,10 +71,10 @@ impl Relay {
         let acquisition = self.relay_budget.clone().acquire_many_owned(reply_bytes);
         let permit = timeout(HOLD_TIMEOUT, acquisition).await.ok()?.expect("the budget stays open");
         record_coverage("relay: peer request forwarded");
-        self.node.metrics.relayed_requests.inc();
         let channel = if reply_bytes > 0 { &target.transfer } else { &target.control };
         let call = channel.start_call(&request, Payload::default());
         let Reply { response, payload } = target.receive_watched(call, DISK_CALL_TIMEOUT).await?;
+        self.node.metrics.relayed_requests.inc();
         Some(Reply { response, payload: attach_permit(payload, permit) })
     }
 
@@ -105,7 +105,6 @@ impl Relay {
         let acquisition = self.relay_budget.clone().acquire_many_owned(buffer_bytes);
         let mut permit = Some(timeout(BUDGET_TIMEOUT, acquisition).await.ok()?.expect("the budget stays open"));
         record_coverage("relay: request forwarded");
-        self.node.metrics.relayed_requests.inc();
         // Each method has its own connection, so that neither records nor size queries wait behind relayed writes.
         let channel = self.node.endpoint.get_channel(target.control.get_address(), M::ID as u8);
         let mut call = channel.start_call(&message, payload.into());
@@ -116,6 +115,8 @@ impl Relay {
                 _ => payload,
             };
             if M::is_final_response(&response) {
+                // A target that has stopped is no failed link.
+                self.node.metrics.relayed_requests.inc();
                 return Some(Reply { response, payload });
             }
             responder.send_progress(&response);

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -10,19 +11,22 @@ use epochfs_protocol::peer::{FetchPurpose, PeerRefusal};
 use epochfs_protocol::storage::Refusal;
 use epochfs_runtime::record_coverage;
 use epochfs_store::{NewExtent, Operation, StoreError, StoredExtent};
-use epochfs_types::{Extent, ExtentKind, GroupIndex, split_into_blocks};
+use epochfs_types::{BLOCK_SIZE_BYTES, Extent, ExtentKind, GroupIndex, MAX_EXTENT_BYTES, split_into_blocks};
+use futures::{StreamExt, stream};
 use parking_lot::Mutex;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, OwnedSemaphorePermit};
 use tokio::time::{sleep, timeout};
 
 use crate::deletion::Deleter;
 use crate::group::LockedGroup;
 use crate::node::Node;
+use crate::pacer::{Activity, DiskPermit, Fetch, Priority};
 use crate::transfer::{Fetcher, Source};
 use crate::unrepairable::FailedRepairs;
 
 /// Further corrupt extents are repaired only by reads and by scrub.
 const MAX_CORRUPT_EXTENTS: usize = 65_536;
+const MAX_CONCURRENT_REPAIRS: u64 = 16;
 const REPAIR_RETRY_DELAY: Duration = Duration::from_secs(5);
 const SPACE_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -45,7 +49,7 @@ struct Repair {
 #[derive(Default)]
 struct CorruptExtents {
     extents: Mutex<BTreeSet<(GroupIndex, Extent)>>,
-    /// The groups with payloads that the store lacked at its start, until all their corrupt extents are repaired.
+    /// The groups with payloads that the store lacks, until all their corrupt extents are repaired.
     incomplete_groups: Mutex<BTreeSet<GroupIndex>>,
     inserted: Notify,
 }
@@ -93,14 +97,23 @@ impl Repairer {
         }
     }
 
-    /// Makes the background task repair all extents whose payloads the store lacked at its start.
+    /// Makes the background task repair all extents whose payloads the store lacks, as after the failure of a disk.
     pub fn report_missing_extents(&self) {
         let missing_extents = self.node.groups.store.take_missing_extents();
         self.corrupt_extents.incomplete_groups.lock().extend(missing_extents.iter().map(|(group, _)| *group));
         let mut extents = self.corrupt_extents.extents.lock();
-        extents.extend(missing_extents);
-        self.node.metrics.corrupt_extents.inc_by(extents.len() as u64);
-        self.corrupt_extents.inserted.notify_one();
+        let new_count = missing_extents.into_iter().filter(|key| extents.insert(*key)).count();
+        if new_count > 0 {
+            self.node.metrics.corrupt_extents.inc_by(new_count as u64);
+            self.corrupt_extents.inserted.notify_one();
+        }
+    }
+
+    pub async fn follow_missing_extents(self: Arc<Self>) {
+        loop {
+            self.node.groups.store.wait_for_missing_extents().await;
+            self.report_missing_extents();
+        }
     }
 
     /// Returns whether `group` lacks payloads of versions that it covers, so that it must not count as complete.
@@ -130,25 +143,51 @@ impl Repairer {
             let mut pending_extents = Vec::from_iter(extents.lock().iter().copied());
             // A segment is freed only after all of its payloads are repaired. In this order, one at a time needs space.
             pending_extents.sort_by_cached_key(|key| list_parts(key).iter().find_map(StoredExtent::get_segment_number));
-            let mut has_space = true;
-            for key @ (group, extent) in pending_extents {
-                let mut is_readable = true;
-                for stored in list_parts(&key) {
-                    let Some(error) = self.find_corruption(group, &stored).await else { continue };
-                    is_readable = false;
-                    has_space = has_space && self.wait_for_space(extent.length).await;
-                    if has_space {
-                        self.repair_extent(group, &stored, &error, RepairSpace::Reserve).await;
-                    }
-                }
-                if is_readable {
-                    extents.lock().remove(&key);
-                    self.node.metrics.repaired_extents.inc();
-                }
-            }
+            let (has_space, available_bytes) =
+                (AtomicBool::new(true), self.node.groups.store.get_usage().available_bytes);
+            let concurrency = (available_bytes / (8 * MAX_EXTENT_BYTES)).clamp(1, MAX_CONCURRENT_REPAIRS) as usize;
+            let repairs = stream::iter(pending_extents);
+            repairs.for_each_concurrent(concurrency, |key| self.repair_listed_extent(key, &has_space)).await;
             self.complete_repaired_groups().await;
             let delay = if extents.lock().is_empty() { Duration::MAX } else { REPAIR_RETRY_DELAY };
             let _ = timeout(delay, inserted.notified()).await;
+        }
+    }
+
+    /// Repairs one of the corrupt extents, and forgets it once it is readable. It clears `has_space` if it does not fit.
+    async fn repair_listed_extent(&self, key @ (group, extent): (GroupIndex, Extent), has_space: &AtomicBool) {
+        let list_parts = || self.node.groups.lock(group).list_parts(&extent);
+        for stored in list_parts() {
+            let Some(error) = self.find_corruption(group, &stored).await else { continue };
+            if !(has_space.load(Ordering::Relaxed) && self.wait_for_space(extent.length).await) {
+                return has_space.store(false, Ordering::Relaxed);
+            }
+            let permits = self.wait_for_permits(extent.length).await;
+            let Repair { replacements, .. } = self.repair_extent(group, &stored, &error, RepairSpace::Reserve).await;
+            self.node.metrics.backfill_moved_bytes.inc_by(replacements.iter().map(|new| new.extent.length).sum());
+            if !replacements.is_empty() && self.node.groups.store.sync_all().await.is_ok() {
+                permits.1.finish();
+            }
+        }
+        for stored in list_parts() {
+            if self.find_corruption(group, &stored).await.is_some() {
+                return;
+            }
+        }
+        self.corrupt_extents.extents.lock().remove(&key);
+        self.node.metrics.repaired_extents.inc();
+    }
+
+    /// Waits until `bytes` may be fetched and written. They share the disks with clients as the repair of a server does.
+    async fn wait_for_permits(&self, bytes: u64) -> (OwnedSemaphorePermit, DiskPermit<'_>) {
+        let fetch = Fetch { activity: Activity::Backfill, priority: Priority::Repair, bytes, remaining_bytes: 0 };
+        loop {
+            let settings = self.node.follower.get_view().migration.clone();
+            if let Some(buffer) = self.node.pacer.request_fetch(&fetch, &settings).await
+                && let Some(disk_permit) = self.node.pacer.request_write_permit(&fetch, &settings).await
+            {
+                return (buffer, disk_permit);
+            }
         }
     }
 
@@ -236,9 +275,14 @@ impl Repairer {
         let phase = self.node.groups.lock(group).get_phase();
         let (sources, mut replacements) = (self.fetcher.list_sources(group, phase), Vec::new());
         let (is_holder_down, mut unreachable_blocks) = (self.is_holder_down(group), Vec::new());
-        // Each block is repaired by itself. The extent then survives even if every copy has a corrupt block, or if the
+        // Except after the loss of a whole payload, each block is repaired by itself. The extent then survives even if every copy has a corrupt block, or if the
         // other copies have reclaimed a superseded one.
-        for block in split_into_blocks(extent.get_range()) {
+        let is_lost = self.has_missing_payloads(group) && extent.length > BLOCK_SIZE_BYTES;
+        if is_lost && let Ok(replacement) = self.fetch_block(&sources, extent).await {
+            replacements.push(replacement);
+        }
+        let blocks = Some(split_into_blocks(extent.get_range())).filter(|_| replacements.is_empty());
+        for block in blocks.into_iter().flatten() {
             if self.node.groups.store.read_extent(stored, block.clone()).await.is_err() {
                 let part = Extent { offset: block.start, length: block.end - block.start, ..extent };
                 match self.fetch_block(&sources, part).await {
@@ -275,7 +319,7 @@ impl Repairer {
         holders.iter().any(|(server_id, _)| view.servers.contains_key(server_id) && !view.is_server_up(*server_id))
     }
 
-    /// Returns `part`, which lies within one block, from the first of `sources` that has all of it.
+    /// Returns `part` from the first of `sources` that has all of it.
     async fn fetch_block(&self, sources: &[Source], part: Extent) -> Result<NewExtent, Refusal> {
         let mut failure = Refusal::DataUnreadable;
         for source in sources {

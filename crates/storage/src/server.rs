@@ -206,6 +206,8 @@ impl Server {
         routes.add_method(&self.space, Space::handle_has_descriptor);
         routes.add_method(&self.node, Node::handle_admit_conversion);
         routes.add_method(&self.node, Node::handle_ping);
+        routes.add_method(&self.node, Node::handle_list_disks);
+        routes.add_method(&self.node, Node::handle_change_disk);
         routes.add_method(&self.map_updater, MapUpdater::handle_get_map_delta);
         routes.add_method(&self.map_updater, MapUpdater::handle_get_namespace_record);
         self.relay.add_peer_handlers(&mut routes.router);

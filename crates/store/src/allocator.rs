@@ -295,7 +295,8 @@ impl Allocator {
     /// Like [`Self::get_index_deficit_bytes`], for the file system whose first mirror has `mirror_index`.
     fn get_group_deficit_bytes(&self, mirror_index: usize) -> u64 {
         let index_reserve_bytes = self.get_index_reserve_bytes();
-        let is_in_group = |directory: &&Directory| directory.index_group.is_some_and(|(index, _)| index == mirror_index);
+        let is_in_group =
+            |directory: &&Directory| directory.index_group.is_some_and(|(index, _)| index == mirror_index);
         let directories = self.directories.iter().filter(is_in_group);
         (-directories.map(|directory| directory.get_balance_bytes(index_reserve_bytes)).sum::<i64>()).max(0) as u64
     }
@@ -319,7 +320,8 @@ impl Allocator {
             return Vec::new();
         }
         let get_live_bytes = |state: &SegmentState| state.segment.upgrade().map_or(0, |item| item.get_live_bytes());
-        let lacks_reserve = |item: &Directory| item.index_group.is_some_and(|(index, _)| self.get_group_deficit_bytes(index) > 0);
+        let lacks_reserve =
+            |item: &Directory| item.index_group.is_some_and(|(index, _)| self.get_group_deficit_bytes(index) > 0);
         let has_deficit = Vec::from_iter(self.directories.iter().map(lacks_reserve));
         let mut segments: Vec<_> = (self.segments.iter())
             .filter(|(id, state)| has_deficit[usize::from(id.directory_index)] && state.used_bytes > 0)
@@ -468,7 +470,8 @@ impl Allocator {
         let get_free_bytes = |index: usize| self.directories[index].get_free_bytes(index_reserve_bytes);
         let min_free_bytes = (get_free_bytes(scheduled_index) / 2).max(self.geometry.reserve_bytes + length);
         let get_backlog = |index: &usize| {
-            self.directories[*index].queued_bytes * if self.mirror_indexes.contains(index) { JOURNAL_BACKLOG_FACTOR } else { 1 }
+            self.directories[*index].queued_bytes
+                * if self.mirror_indexes.contains(index) { JOURNAL_BACKLOG_FACTOR } else { 1 }
         };
         let alternatives = (0..self.directories.len()).rev().filter(|index| get_free_bytes(*index) >= min_free_bytes);
         let is_shorter = |index: &usize| get_backlog(index) + MIN_DIVERSION_BYTES <= get_backlog(&scheduled_index);
@@ -484,7 +487,8 @@ impl Allocator {
         // A write that waits for space would hold back every later record, also that of a deletion.
         let min_free_bytes = length.min(self.get_max_payload_bytes());
         let has_room = |(_, directory): &(usize, &Directory)| {
-            directory.is_active && directory.get_free_bytes(index_reserve_bytes) * directory.share_count >= min_free_bytes
+            directory.is_active
+                && directory.get_free_bytes(index_reserve_bytes) * directory.share_count >= min_free_bytes
         };
         let (directory_index, next_time) = (self.directories.iter().enumerate().filter(has_room).map(get_next_time))
             .min_by(|(_, first_time), (_, second_time)| first_time.total_cmp(second_time))
@@ -553,9 +557,10 @@ impl Allocator {
             limit_bytes
                 .min((directory.file_system_bytes - directory.get_index_share(index_reserve_bytes)).max(0) as u64)
         };
-        let directory = (self.directories.iter_mut())
-            .filter(|directory| !directory.pool.is_empty())
-            .find(|directory| is_idle || is_stalled || !directory.is_active || directory.pool_bytes > get_limit(directory))?;
+        let directory =
+            (self.directories.iter_mut()).filter(|directory| !directory.pool.is_empty()).find(|directory| {
+                is_idle || is_stalled || !directory.is_active || directory.pool_bytes > get_limit(directory)
+            })?;
         let (segment_id, file_bytes) = directory.pool.pop()?;
         directory.pool_bytes -= file_bytes;
         directory.file_system_bytes += file_bytes as i64;

@@ -133,7 +133,8 @@ pub(crate) async fn compact_segments<M: GroupMetadata>(shared: Arc<Shared<M>>) -
             timeout(IDLE_INTERVAL, shared.log.compaction_signal.notified()).await.ok();
         } else {
             let (scanned_shared, scanned_ids) = (shared.clone(), BTreeSet::from_iter(segment_ids.clone()));
-            let scan = move || find_live_payloads(&scanned_shared, |location| scanned_ids.contains(&location.segment.id));
+            let scan =
+                move || find_live_payloads(&scanned_shared, |location| scanned_ids.contains(&location.segment.id));
             let mut live_payloads = run_blocking(scan).await;
             for segment_id in segment_ids {
                 let live_payloads = live_payloads.remove(&segment_id).unwrap_or_default();
@@ -159,7 +160,10 @@ pub(crate) fn find_live_payloads<M: GroupMetadata>(
         let guard = shared.lock_group(group);
         for (key, fragment) in guard.state.fragments.0.iter().filter(|(_, item)| is_selected(item.get_location())) {
             let Location { segment, length, .. } = fragment.get_location();
-            live_payloads.entry(segment.id).or_default().push(LivePayload::Fragment { key: *key, length: (*length).into() });
+            live_payloads
+                .entry(segment.id)
+                .or_default()
+                .push(LivePayload::Fragment { key: *key, length: (*length).into() });
         }
         for (extents, is_staged) in
             [(guard.state.index.get_extents(), false), (guard.state.index.get_staged_extents(), true)]

@@ -47,8 +47,9 @@ pub(crate) struct DiscoveredStore {
 /// Returns `false` for an empty directory, and for what an interrupted formatting leaves.
 pub(crate) fn has_data(disk: &dyn Disk) -> Result<bool, StoreError> {
     for name in list_files(disk)? {
-        let get_length =
-            || FilePath(disk, &name).check_io("read", disk.open_existing_file(&name).and_then(|file| file.get_length()));
+        let get_length = || {
+            FilePath(disk, &name).check_io("read", disk.open_existing_file(&name).and_then(|file| file.get_length()))
+        };
         if name == SNAPSHOT_NAME
             || SegmentId::parse_file_name(0, &name).is_some()
             || (journal::parse_file_name(&name).is_some() && get_length()? > 0)
@@ -91,7 +92,8 @@ pub(crate) async fn run_on_disks<T: Send + 'static>(
         let Some((index, result)) = next_result else { break };
         results[index] = Some(result);
     }
-    let report_timeout = |disk: &Arc<dyn Disk>| FilePath(&**disk, "").check_io("use", Err(std::io::ErrorKind::TimedOut.into()));
+    let report_timeout =
+        |disk: &Arc<dyn Disk>| FilePath(&**disk, "").check_io("use", Err(std::io::ErrorKind::TimedOut.into()));
     results.into_iter().zip(disks).map(|(result, disk)| result.unwrap_or_else(|| report_timeout(disk))).collect()
 }
 
@@ -113,7 +115,11 @@ pub(crate) async fn discover_store(
     let get_timeout = |results: &[Option<Result<Contents, _>>]| {
         let (_, roster) = find_newest_roster(results.iter().flatten().flatten()).filter(|_| has_half(results))?;
         let has_failed = |disk: &Arc<dyn Disk>| {
-            roster.entries.iter().rfind(|entry| entry.name == disk.get_name()).is_some_and(|entry| !entry.state.is_writable())
+            roster
+                .entries
+                .iter()
+                .rfind(|entry| entry.name == disk.get_name())
+                .is_some_and(|entry| !entry.state.is_writable())
         };
         let have_all_failed = disks.iter().zip(results).all(|(disk, result)| result.is_some() || has_failed(disk));
         Some(options.hang_timeout / if have_all_failed { FAILED_TIMEOUT_DIVISOR } else { 1 })
@@ -128,8 +134,11 @@ pub(crate) async fn discover_store(
     let writable_disks = Vec::from_iter(directories.iter().map(|directory| directory.get_disk()));
     // The previous process may have ended between a change of a directory and its sync.
     let probe = |disk: &Arc<dyn Disk>| probe_disk(&**disk).and_then(|()| sync_directory(&**disk));
-    let results = run_on_disks(&writable_disks, probe, |results| has_half(results).then_some(options.hang_timeout)).await;
-    for (directory, error) in directories.into_iter().zip(results).filter_map(|(item, result)| Some((item, result.err()?))) {
+    let results =
+        run_on_disks(&writable_disks, probe, |results| has_half(results).then_some(options.hang_timeout)).await;
+    for (directory, error) in
+        directories.into_iter().zip(results).filter_map(|(item, result)| Some((item, result.err()?)))
+    {
         directory.record_failure_at_start(&error);
     }
     store.check_failures().map(|()| Some(store))
@@ -146,7 +155,8 @@ async fn discover_without_roster(found: Vec<FoundDisk>) -> Result<Option<Discove
     }
     let labels = Vec::from_iter(found.iter().filter_map(|(_, contents)| contents.label.as_ref()));
     let has_roster = labels.iter().all(|label| label.format_version >= FeatureVersion::V4 as u32);
-    let is_complete = labels.iter().map(|label| label.directory_names.len()).min().is_some_and(|count| count <= labels.len());
+    let is_complete =
+        labels.iter().map(|label| label.directory_names.len()).min().is_some_and(|count| count <= labels.len());
     // An interrupted addition leaves a label with one more name.
     let directory_count = labels.iter().map(|label| label.directory_names.len()).min().unwrap_or(0);
     let is_new = |(_, contents): &mut (_, Contents)| {
@@ -167,7 +177,8 @@ async fn discover_without_roster(found: Vec<FoundDisk>) -> Result<Option<Discove
 /// Adds the directories of the roster that are not configured, such as those of `epochfs disk add`.
 async fn open_unlisted_directories(found: &mut Vec<FoundDisk>, options: &StoreOptions) {
     let contents = found.iter().flat_map(|(_, result)| result);
-    let Some(((store_id, roster), opener)) = find_newest_roster(contents.clone()).zip(options.disk_opener.clone()) else {
+    let Some(((store_id, roster), opener)) = find_newest_roster(contents.clone()).zip(options.disk_opener.clone())
+    else {
         return;
     };
     let is_unlisted = |(index, entry): &(usize, &RosterEntry)| {
@@ -190,13 +201,16 @@ async fn open_unlisted_directories(found: &mut Vec<FoundDisk>, options: &StoreOp
     };
     found.extend(results.into_iter().flatten().filter(|disk| !is_foreign(disk)));
     // One of them can have a newer roster, with further directories.
-    if find_newest_roster(found[old_count..].iter().flat_map(|(_, result)| result)).is_some_and(|(_, new)| new.generation > generation) {
+    if find_newest_roster(found[old_count..].iter().flat_map(|(_, result)| result))
+        .is_some_and(|(_, new)| new.generation > generation)
+    {
         Box::pin(open_unlisted_directories(found, options)).await;
     }
 }
 
 fn assign_directories(found: Vec<FoundDisk>) -> Result<DiscoveredStore, StoreError> {
-    let (store_id, roster) = find_newest_roster(found.iter().flat_map(|(_, result)| result)).expect("the caller has one");
+    let (store_id, roster) =
+        find_newest_roster(found.iter().flat_map(|(_, result)| result)).expect("the caller has one");
     let (roster, mut labeled_disks, mut other_disks) = (roster.clone(), BTreeMap::new(), Vec::new());
     for (disk, result) in found {
         match result {
@@ -204,7 +218,9 @@ fn assign_directories(found: Vec<FoundDisk>) -> Result<DiscoveredStore, StoreErr
             Ok(Contents { label: Some(label), .. }) if label.store_id != store_id => {
                 return Err(label.report_foreign_directory(disk.get_name(), store_id));
             }
-            Ok(Contents { label: Some(label), roster: own_roster, .. }) if label.directory_index < roster.entries.len() => {
+            Ok(Contents { label: Some(label), roster: own_roster, .. })
+                if label.directory_index < roster.entries.len() =>
+            {
                 // An interrupted addition can leave a second label with this index, but no roster.
                 let generation = own_roster.map(|roster| roster.generation);
                 let candidates: &mut Vec<_> = labeled_disks.entry(label.directory_index).or_default();
@@ -228,7 +244,11 @@ fn assign_directories(found: Vec<FoundDisk>) -> Result<DiscoveredStore, StoreErr
             disk.get_name() == name || (is_taken && (is_unknown(disk) || !labeled_names.contains(&disk.get_name())))
         };
         let is_superseded = roster.entries[index + 1..].iter().any(|entry| entry.name == name);
-        let unlabeled = other_disks.iter().position(is_match).filter(|_| !is_superseded).map(|position| other_disks.remove(position));
+        let unlabeled = other_disks
+            .iter()
+            .position(is_match)
+            .filter(|_| !is_superseded)
+            .map(|position| other_disks.remove(position));
         let name = unlabeled.as_ref().map_or(name, |(disk, _)| disk.get_name());
         let create_placeholder = |reason: &str| {
             let disk: Arc<dyn Disk> = Arc::new(UnavailableDisk { name: name.clone(), reason: reason.to_owned() });
@@ -261,7 +281,8 @@ impl Directory {
             epochfs_runtime::record_coverage("store_directory_failed_at_start");
             tracing::error!(directory = self.name, %error, "a disk has failed");
             let error = Some(error.describe_cause());
-            self.condition.send_modify(|condition| (condition.state, condition.error) = (DirectoryState::Failed, error));
+            self.condition
+                .send_modify(|condition| (condition.state, condition.error) = (DirectoryState::Failed, error));
         }
     }
 }

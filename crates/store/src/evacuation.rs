@@ -67,8 +67,9 @@ pub(crate) async fn evacuate_directories<M: GroupMetadata>(shared: Arc<Shared<M>
     let (log, mut changes) = (&shared.log, shared.log.changes.subscribe());
     let (mut closed_indexes, mut next_scan_time) = (Vec::new(), Instant::now());
     loop {
-        let is_leaving =
-            |item: &&Arc<Directory>| item.get_state() != DirectoryState::Active && !closed_indexes.contains(&item.index);
+        let is_leaving = |item: &&Arc<Directory>| {
+            item.get_state() != DirectoryState::Active && !closed_indexes.contains(&item.index)
+        };
         let directories = Vec::from_iter(log.files.directories.iter().filter(is_leaving));
         let is_relocated = {
             let state = log.state.lock();
@@ -83,7 +84,8 @@ pub(crate) async fn evacuate_directories<M: GroupMetadata>(shared: Arc<Shared<M>
                 _ = changes.changed() => continue,
                 result = move_payloads(&shared) => result?,
             }
-            next_scan_time = Instant::now() + (start_time.elapsed() * PAUSE_FACTOR).clamp(MIN_SCAN_INTERVAL, MAX_SCAN_INTERVAL);
+            next_scan_time =
+                Instant::now() + (start_time.elapsed() * PAUSE_FACTOR).clamp(MIN_SCAN_INTERVAL, MAX_SCAN_INTERVAL);
         }
         for directory in directories.iter().filter(|directory| directory.get_live_bytes() == 0) {
             if close_directory(&shared, directory).await? {

@@ -69,7 +69,8 @@ impl Log {
         if !directory.is_writable() {
             return true;
         }
-        let has_other_directory = self.files.directories.iter().any(|other| other.index != directory.index && other.is_active());
+        let has_other_directory =
+            self.files.directories.iter().any(|other| other.index != directory.index && other.is_active());
         let has_only_index = state.layout.mirror_indexes == [directory.index]
             || state.layout.overflow_indexes.contains(&directory.index);
         if !state.has_roster || !has_other_directory || has_only_index {

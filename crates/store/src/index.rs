@@ -333,7 +333,8 @@ mod tests {
 
     #[test]
     fn installation_keeps_the_location_in_a_snapshot_of_the_staged_extents() {
-        let files = SegmentFiles::new([Directory::new(0, Arc::new(MemoryDisk::new("disk", 0)), DirectoryState::Active, None)]);
+        let files =
+            SegmentFiles::new([Directory::new(0, Arc::new(MemoryDisk::new("disk", 0)), DirectoryState::Active, None)]);
         let version = Version { epoch: Epoch(1), sequence: 1 };
         let extent = Extent { version, data_id: DataId(1), offset: 0, length: 10, kind: ExtentKind::Data };
         let [old_copy, staged_copy] = [1, 2].map(|number| {

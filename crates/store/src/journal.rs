@@ -198,15 +198,20 @@ impl Journal {
     ) -> Result<(Self, u64), StoreError> {
         let mut found_files = Vec::new();
         for index in [home_index].iter().chain(&overflow_indexes) {
-            found_files.extend(list_numbers(&*files.directories[*index].get_disk())?.into_iter().map(|number| (number, *index)));
+            found_files.extend(
+                list_numbers(&*files.directories[*index].get_disk())?.into_iter().map(|number| (number, *index)),
+            );
         }
         overflow_indexes.retain(|index| found_files.iter().any(|(_, other_index)| other_index == index));
         let JournalStart { mut number, position: mut last_position } = start;
         let mut replayed_bytes = 0;
         loop {
             let name = get_file_name(number);
-            let Some(&(_, directory_index)) = found_files.iter().find(|(other_number, _)| *other_number == number) else {
-                return Err(FilePath(&*files.directories[home_index].get_disk(), &name).report_damage("the file is missing"));
+            let Some(&(_, directory_index)) = found_files.iter().find(|(other_number, _)| *other_number == number)
+            else {
+                return Err(
+                    FilePath(&*files.directories[home_index].get_disk(), &name).report_damage("the file is missing")
+                );
             };
             let disk = files.directories[directory_index].get_disk();
             let mut reader = FrameReader::open(&disk, &name, store_id.wrapping_add(number))?;
@@ -217,7 +222,8 @@ impl Journal {
             let file = reader.finish_reading()?;
             replayed_bytes += file.get_offset();
             if found_files.iter().all(|(other_number, _)| *other_number <= number) {
-                let journal = Self::new((files, home_index), store_id, JournalStart { number, position: last_position }, file)?;
+                let journal =
+                    Self::new((files, home_index), store_id, JournalStart { number, position: last_position }, file)?;
                 return Ok((Self { overflow_indexes, directory_index, ..journal }, replayed_bytes));
             }
             number += 1;
@@ -250,10 +256,17 @@ impl Journal {
 
     /// Returns the directory with most space, if it is on another file system and has room for a frame of `body_bytes`.
     fn find_other_directory(&self, body_bytes: u64, journal_bytes: u64) -> Option<usize> {
-        let (directories, required_bytes) = (&self.files.directories, 2 * (body_bytes + get_preallocation_bytes(journal_bytes)));
-        let others = directories.iter().filter(|item| item.is_active() && !item.shares_file_system(&directories[self.directory_index]));
-        let spaces = others.filter_map(|item| Some((item.index, measure_share(directories, item).ok()?.available_bytes)));
-        spaces.filter(|(_, bytes)| *bytes >= required_bytes).min_by_key(|(_, bytes)| Reverse(*bytes)).map(|(index, _)| index)
+        let (directories, required_bytes) =
+            (&self.files.directories, 2 * (body_bytes + get_preallocation_bytes(journal_bytes)));
+        let others = directories
+            .iter()
+            .filter(|item| item.is_active() && !item.shares_file_system(&directories[self.directory_index]));
+        let spaces =
+            others.filter_map(|item| Some((item.index, measure_share(directories, item).ok()?.available_bytes)));
+        spaces
+            .filter(|(_, bytes)| *bytes >= required_bytes)
+            .min_by_key(|(_, bytes)| Reverse(*bytes))
+            .map(|(index, _)| index)
     }
 
     /// Keeps zeros ahead of the frames. Most syncs then change no file metadata, and deletions can be logged on a

@@ -79,8 +79,10 @@ pub(crate) fn check_labels(
             Some(_) => {}
         }
     }
-    let count_labels = |index| disks.iter().flat_map(|(_, label)| label).filter(|label| label.directory_index == index).count();
-    if let Some((_, name)) = first_label.directory_names.iter().enumerate().find(|(index, _)| count_labels(*index) == 0) {
+    let count_labels =
+        |index| disks.iter().flat_map(|(_, label)| label).filter(|label| label.directory_index == index).count();
+    if let Some((_, name)) = first_label.directory_names.iter().enumerate().find(|(index, _)| count_labels(*index) == 0)
+    {
         return Err(first_label.report_wrong_directory(name.clone(), "is missing from the configuration"));
     }
     if let Some(index) = (0..disks.len()).find(|index| count_labels(*index) != 1) {

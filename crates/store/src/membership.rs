@@ -167,7 +167,8 @@ impl<M: GroupMetadata> Store<M> {
                 DirectoryState::Drained | DirectoryState::Failed | DirectoryState::Retired => {}
             }
             let (disk, stored_bytes) = (directory.get_disk(), directory.get_live_bytes());
-            let has_label = move || Ok(list_files(&*disk).is_ok_and(|names| names.iter().any(|item| item == LABEL_NAME)));
+            let has_label =
+                move || Ok(list_files(&*disk).is_ok_and(|names| names.iter().any(|item| item == LABEL_NAME)));
             if stored_bytes > 0 && self.run_with_timeout(name, has_label).await? {
                 return refuse_change(describe_needed_directory(name, stored_bytes));
             }
@@ -203,9 +204,13 @@ impl<M: GroupMetadata> Store<M> {
             _ => return refuse_change(format!("{name} has the data of another store. Choose an empty directory")),
         }
         let directory_names = directories.iter().map(|item| item.name.clone()).chain([name.clone()]).collect();
-        let label = Label { format_version: FeatureVersion::V4 as u32, store_id, directory_index: index, directory_names };
+        let label =
+            Label { format_version: FeatureVersion::V4 as u32, store_id, directory_index: index, directory_names };
         let labeled_disk = disk.clone();
-        self.run_with_timeout(&name, move || erase_directory(&*labeled_disk).and_then(|()| label.write_to(&labeled_disk))).await?;
+        self.run_with_timeout(&name, move || {
+            erase_directory(&*labeled_disk).and_then(|()| label.write_to(&labeled_disk))
+        })
+        .await?;
 
         record_coverage("store_directory_added");
         let old_directory = self.find_directory(&name);

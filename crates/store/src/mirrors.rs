@@ -64,7 +64,9 @@ impl Mirrors {
             self.log.run_sized_write(&mirror.directory, operation_size, move |_, _| operation(&mut journal.lock()))
         });
         let results = join_all(changes).await;
-        if let Some(error) = results.iter().filter_map(|result| result.as_ref().err()).find(|error| !error.is_out_of_space()) {
+        if let Some(error) =
+            results.iter().filter_map(|result| result.as_ref().err()).find(|error| !error.is_out_of_space())
+        {
             return Err(error.clone());
         }
         let is_changed = Vec::from_iter(results.iter().map(|result| matches!(result, Ok(Some(_)))));
@@ -109,7 +111,8 @@ impl Mirrors {
         loop {
             let (body, may_overflow) = (body.clone(), mirrors.len() == 1);
             let operation_size = (OperationKind::JournalWrite, body.len() as u64);
-            let append = move |journal: &mut Journal| journal.append_frame(&body, record_count, journal_bytes, may_overflow);
+            let append =
+                move |journal: &mut Journal| journal.append_frame(&body, record_count, journal_bytes, may_overflow);
             match self.change_journals(mirrors, operation_size, append).await {
                 // The journal can continue in the directory of a former mirror.
                 Err(error) if error.is_out_of_space() && !may_overflow => self.log.save_roster().await?,
@@ -121,7 +124,8 @@ impl Mirrors {
     /// Returns a directory that should get a mirror: the first with room, on another file system if there is one.
     fn select_new_directory(&self) -> Option<&Arc<Directory>> {
         let (state, directories) = (self.log.state.lock(), &self.log.files.directories);
-        let mirrors = state.layout.mirror_indexes.iter().map(|index| &directories[*index]).filter(|item| item.is_active());
+        let mirrors =
+            state.layout.mirror_indexes.iter().map(|index| &directories[*index]).filter(|item| item.is_active());
         let is_needed = state.has_roster
             && self.may_grow.load(Ordering::Relaxed)
             && mirrors.clone().count() < MIRROR_COUNT
@@ -136,7 +140,8 @@ impl Mirrors {
     /// Returns whether a snapshot would add a mirror, remove one, or end an overflow.
     pub fn needs_snapshot(&self) -> bool {
         let IndexLayout { mirror_indexes, overflow_indexes } = self.log.state.lock().layout.clone();
-        let active_count = mirror_indexes.iter().filter(|index| self.log.files.directories[**index].is_active()).count();
+        let active_count =
+            mirror_indexes.iter().filter(|index| self.log.files.directories[**index].is_active()).count();
         !overflow_indexes.is_empty()
             || (1..mirror_indexes.len()).contains(&active_count)
             || self.select_new_directory().is_some()

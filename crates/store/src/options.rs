@@ -107,12 +107,7 @@ pub(crate) struct Geometry {
 impl Geometry {
     /// `reachable_bytes` is the part of the file systems that others do not occupy.
     /// `index_disk_bytes` is the size of the journal's file system.
-    pub fn new(
-        options: &StoreOptions,
-        reachable_bytes: u64,
-        index_disk_bytes: u64,
-        is_in_memory: bool,
-    ) -> Self {
+    pub fn new(options: &StoreOptions, reachable_bytes: u64, index_disk_bytes: u64, is_in_memory: bool) -> Self {
         let usable_bytes = options.capacity_bytes.unwrap_or(u64::MAX).min(reachable_bytes).max(MIN_CAPACITY_BYTES);
         let default_segment_bytes = (usable_bytes / 4096).clamp((usable_bytes / 128).min(16 * MIB), 512 * MIB);
         // The compaction reserve must hold two segments.

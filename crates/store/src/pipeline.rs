@@ -185,12 +185,15 @@ pub(crate) async fn sync_payloads(
         let syncs: Vec<_> = segment_syncs.chain(directory_syncs).collect();
         let results = join_all(syncs).await.into_iter().collect::<Result<Vec<_>, _>>()?;
         let (mut synced_payloads, state) = (Vec::new(), log.state.lock());
-        for DirtySegment { segment, retained_count, .. } in dirty_segments.values().filter(|item| item.retained_count > 0) {
+        for DirtySegment { segment, retained_count, .. } in
+            dirty_segments.values().filter(|item| item.retained_count > 0)
+        {
             if segment.directory.is_writable() {
                 synced_payloads.extend(segment.unsynced_payloads.lock().drain(..retained_count));
             }
         }
-        let is_synced = if stream == Stream::Records { state.failure_count == failure_count } else { !results.contains(&false) };
+        let is_synced =
+            if stream == Stream::Records { state.failure_count == failure_count } else { !results.contains(&false) };
         drop(state);
         if is_synced {
             synced_position.send_replace(written_position);

@@ -139,7 +139,8 @@ async fn load_newest_index<M: GroupMetadata>(
         match load_index(files, store_id, index, &layout.overflow_indexes).await {
             Ok(loaded) => {
                 let mut mirrors = candidates.filter_map(|other| Some((other.index, other.tail?)));
-                let mirror = mirrors.find(|(_, other_tail)| tail.as_ref().is_some_and(|tail| tail.is_equal(other_tail)));
+                let mirror =
+                    mirrors.find(|(_, other_tail)| tail.as_ref().is_some_and(|tail| tail.is_equal(other_tail)));
                 let resume_mirror = move || {
                     let mirror = mirror.and_then(|(index, tail)| loaded.journal.resume_mirror(index, tail).ok());
                     Ok((loaded, is_copy, mirror))
@@ -212,7 +213,8 @@ fn start_log<M: GroupMetadata>(
         tracing::warn!(%error, "cannot remove the older journal files; the next snapshot tries again");
     }
 
-    let used_bytes = segments.iter().filter(|(segment, _)| segment.directory.is_active()).map(|(_, length)| length).sum();
+    let used_bytes =
+        segments.iter().filter(|(segment, _)| segment.directory.is_active()).map(|(_, length)| length).sum();
     let geometry = compute_geometry(&replay.files, journal.home_index, options, used_bytes)?;
     let allocator = Allocator::new(geometry, &replay.files, &segments);
     let (last_position, overflow_indexes) = (journal.last_position, journal.overflow_indexes.clone());
@@ -258,7 +260,8 @@ fn compute_geometry(
     for directory in active_directories.clone() {
         reachable_bytes = reachable_bytes.saturating_add(measure_share(directories, directory)?.available_bytes);
     }
-    let index_disk_bytes = measure_share(directories, index_directory)?.total_bytes * directories.count_shares(index_directory);
+    let index_disk_bytes =
+        measure_share(directories, index_directory)?.total_bytes * directories.count_shares(index_directory);
     let is_in_memory = active_directories.clone().all(|directory| directory.get_disk().is_in_memory());
     Ok(Geometry::new(options, reachable_bytes, index_disk_bytes, is_in_memory))
 }

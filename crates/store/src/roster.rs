@@ -112,7 +112,9 @@ impl Log {
             let (saved_roster, next_generation) = &mut *writer.saved_roster.lock().await;
             let (change_count, roster) = self.describe_directories();
             let is_saved = |roster: &Roster| {
-                saved_roster.as_ref().is_some_and(|old| (&old.entries, &old.layout) == (&roster.entries, &roster.layout))
+                saved_roster
+                    .as_ref()
+                    .is_some_and(|old| (&old.entries, &old.layout) == (&roster.entries, &roster.layout))
             };
             if let Some(roster) = roster.filter(|roster| !is_saved(roster)) {
                 let roster = Roster { generation: *next_generation, ..roster };

@@ -130,7 +130,8 @@ impl SegmentFiles {
 
     /// Closes `directory`, which is not writable, and its cached files. That can block for ever, so the wait is limited.
     pub async fn close_directory(&self, directory: &Directory) {
-        let is_in_directory = |(id, _): &(SegmentId, IoMode), _: &mut _| usize::from(id.directory_index) == directory.index;
+        let is_in_directory =
+            |(id, _): &(SegmentId, IoMode), _: &mut _| usize::from(id.directory_index) == directory.index;
         let handles = (directory.take_disk(), Vec::from_iter(self.open_files.lock().extract_if(is_in_directory)));
         tokio::time::timeout(CLOSE_TIMEOUT, run_blocking(move || drop(handles))).await.ok();
     }
@@ -204,7 +205,14 @@ pub(crate) struct Segment {
 
 impl Segment {
     pub fn new(id: SegmentId, files: &Arc<SegmentFiles>) -> Arc<Self> {
-        Arc::new(Self { id, files: files.clone(), directory: files.get_directory(id).clone(), live_bytes: AtomicU64::new(0), unwritten_payloads: Mutex::default(), unsynced_payloads: Mutex::default() })
+        Arc::new(Self {
+            id,
+            files: files.clone(),
+            directory: files.get_directory(id).clone(),
+            live_bytes: AtomicU64::new(0),
+            unwritten_payloads: Mutex::default(),
+            unsynced_payloads: Mutex::default(),
+        })
     }
 
     pub fn get_live_bytes(&self) -> u64 {

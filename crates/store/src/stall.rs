@@ -94,7 +94,13 @@ pub struct StallDetector {
 
 impl StallDetector {
     pub(crate) fn new(log: Arc<Log>) -> Self {
-        Self { log, poll_time: Instant::now(), observations: Vec::new(), refusal_duration: None, shortage_duration: None }
+        Self {
+            log,
+            poll_time: Instant::now(),
+            observations: Vec::new(),
+            refusal_duration: None,
+            shortage_duration: None,
+        }
     }
 
     /// Returns the time since the previous call.
@@ -116,7 +122,10 @@ impl StallDetector {
     fn find_stall(&self, index: usize, kind_count: usize) -> Option<Stall> {
         let kinds = self.observations[index].iter().zip(OPERATION_NAMES).take(kind_count);
         let (duration, kind) = kinds.filter_map(|(observation, kind)| Some((observation.as_ref()?.1, kind))).max()?;
-        Some(Stall { duration, cause: format!("{kind} in {} does not complete", self.log.files.directories[index].name) })
+        Some(Stall {
+            duration,
+            cause: format!("{kind} in {} does not complete", self.log.files.directories[index].name),
+        })
     }
 
     /// Returns the longest stall of each directory.
@@ -130,7 +139,10 @@ impl StallDetector {
         let (step, directories) = (self.observe_directories(), &self.log.files.directories);
         let (is_reserve_exhausted, full_index) = {
             let allocator = &mut self.log.state.lock().allocator;
-            (allocator.is_reserve_exhausted(), (allocator.stalled_write_count > 0).then(|| allocator.find_fullest_directory()))
+            (
+                allocator.is_reserve_exhausted(),
+                (allocator.stalled_write_count > 0).then(|| allocator.find_fullest_directory()),
+            )
         };
         let advance = |duration: Option<Duration>| duration.map_or(Duration::ZERO, |duration| duration + step);
         self.refusal_duration = is_reserve_exhausted.then(|| advance(self.refusal_duration));

@@ -7,6 +7,7 @@ mod cluster;
 mod coding;
 mod credential;
 mod demo;
+mod disk;
 mod generate;
 mod init;
 mod local;
@@ -15,6 +16,7 @@ mod member;
 mod migration;
 mod mount;
 pub mod mount_helper;
+mod planned_stops;
 mod remove_tree;
 mod serve;
 mod server;
@@ -53,6 +55,9 @@ pub enum Command {
     /// Add, drain and remove storage servers
     #[command(subcommand)]
     Server(server::ServerCommand),
+    /// List, add, drain and replace the disks of running storage servers
+    #[command(subcommand)]
+    Disk(disk::DiskCommand),
     /// Wait for, pause and pace the movement of data
     #[command(subcommand)]
     Migration(migration::MigrationCommand),
@@ -108,6 +113,7 @@ impl Command {
             Self::Cluster(command) => run_tool(command.run(global)),
             Self::Status(arguments) => run_tool(status::show_status(global, arguments)),
             Self::Server(command) => run_tool(command.run(global)),
+            Self::Disk(command) => run_tool(command.run(global)),
             Self::Coding(command) => run_tool(command.run(global)),
             Self::Migration(command) => run_tool(command.run(global)),
             Self::Bench(command @ bench::BenchCommand::Worker) => {

@@ -8,15 +8,15 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
-use epochfs_config::{Config, NodeConfig, NodeRole, open_data_directory};
+use epochfs_config::{Config, NodeConfig, NodeRole};
 use epochfs_monitoring::{LogTarget, create_registry, initialize_logging};
 use epochfs_protocol::Role;
-use epochfs_runtime::{Disk, ThrottledDisk};
-use epochfs_transport::NodeResources;
+use epochfs_transport::{Endpoint, NodeResources};
 use tokio::sync::Notify;
 
 use crate::arguments::GlobalArguments;
 use crate::credential_follower::CredentialFollower;
+use crate::data_directories::DirectoryOpener;
 use crate::process::{
     MAX_DEFAULT_WORKER_THREADS, ThreadArguments, bind_listener, listen_for_shutdown, run_async, serve_metrics,
 };
@@ -90,16 +90,7 @@ async fn acquire_resources(config: &Config, node: &NodeConfig) -> Result<NodeRes
         Some(address) => bind_listener(address, "node.listen_address").await?,
         None => bind_listener(&node.address.get_listen_address(), "node.address").await?,
     };
-    let bandwidth = config.storage.disk_bandwidth.filter(|_| node.role == NodeRole::Storage);
-    let open_disk = |path| {
-        let disk: Arc<dyn Disk> =
-            Arc::new(open_data_directory(path, node.role, endpoint.get_credentials().get_cluster_id())?);
-        Ok(match bandwidth.and_then(|size| NonZero::new(size.0)) {
-            Some(bytes_per_second) => Arc::new(ThrottledDisk::new(disk, bytes_per_second)),
-            None => disk,
-        })
-    };
-    let disks = node.directories.iter().map(|path| open_disk(path)).collect::<Result<_>>();
+    let disks = create_opener(config, node, &endpoint).open_directories(&node.directories).await;
     let disks = disks.context("cannot use node.directories")?;
     Ok(NodeResources {
         endpoint,
@@ -107,6 +98,12 @@ async fn acquire_resources(config: &Config, node: &NodeConfig) -> Result<NodeRes
         disks,
         registry: create_registry(&node.name, &node.role.to_string()),
     })
+}
+
+fn create_opener(config: &Config, node: &NodeConfig, endpoint: &Endpoint) -> DirectoryOpener {
+    let bandwidth = config.storage.disk_bandwidth.filter(|_| node.role == NodeRole::Storage);
+    let bytes_per_second = bandwidth.and_then(|size| NonZero::new(size.0));
+    DirectoryOpener { role: node.role, cluster_id: endpoint.get_credentials().get_cluster_id(), bytes_per_second }
 }
 
 /// Applies a service member's saved revocations, and returns the future that applies later ones.
@@ -163,6 +160,7 @@ async fn run_role(
                 shutdown_request,
                 ..Default::default()
             };
+            options.store.disk_opener = Some(Arc::new(create_opener(config, node, &resources.endpoint)));
             options.store.capacity_bytes = config.storage.capacity.map(|size| size.0);
             options.store.use_direct_io = config.storage.direct_io.unwrap_or(options.store.use_direct_io);
             options.store.keep_free_segments = config.storage.keep_free_segments.unwrap_or_default();

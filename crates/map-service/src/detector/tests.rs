@@ -78,6 +78,7 @@ impl Leader {
             revision: Revision(0),
             transferred_bytes: 0,
             saved_revision: None,
+            inactive_disks: Vec::new(),
             log_position: 0,
             statistics: ServerStatistics::default(),
             unreachable_peers: peers()

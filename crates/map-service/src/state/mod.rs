@@ -12,6 +12,7 @@ mod corruption;
 mod credentials;
 mod data_loss;
 mod group_space;
+mod maintenance;
 mod members;
 mod namespace;
 mod quorums;
@@ -48,6 +49,7 @@ use serde::{Deserialize, Serialize};
 use crate::coded_reports::CodedSummary;
 use change::Change;
 pub use credentials::CredentialOperation;
+pub use maintenance::MaintenanceRequest;
 pub use namespace::NamespaceOperation;
 use quorums::QuorumRecord;
 use redundancy::CopyHistory;
@@ -102,6 +104,9 @@ pub enum Operation {
     RecordNamespaceQuorums(RecordNamespaceQuorums),
     ChangeServers(Vec<(String, ServerChange)>, Box<CodedSummary>),
     SetMigration(SetMigration),
+    SetMaintenance(Box<MaintenanceRequest>),
+    /// Ends each maintenance that has expired, or whose server has returned.
+    FinishMaintenance,
     SetCoding(SetCoding),
     /// Records that no live descriptor names these servers. Each has the [`ServerRecord::departure_epoch`] that was checked.
     RecordUnusedHolders(Vec<(ServerId, Epoch)>),
@@ -135,6 +140,7 @@ pub enum Outcome {
     LostDataDiscarded(Option<u32>),
     QuorumsRecorded(bool),
     Continued(Result<ContinuationReport, AdminRefusal>),
+    MaintenanceSet(Result<(), AdminRefusal>),
     CodingSet(Result<(), AdminRefusal>),
     MigrationSet(Result<MigrationSettings, AdminRefusal>),
 }
@@ -321,6 +327,12 @@ impl MapState {
                 self.commit_change(change);
                 return Outcome::MigrationSet(result);
             }
+            Operation::SetMaintenance(request) => {
+                let result = self.set_maintenance(&request, &mut change);
+                self.commit_change(change);
+                return Outcome::MaintenanceSet(result);
+            }
+            Operation::FinishMaintenance => self.end_maintenance(&self.list_finished_maintenance(time), &mut change),
             Operation::SetCoding(request) => return Outcome::CodingSet(self.set_coding(request, change)),
             Operation::DiscardLostData(request) => {
                 return Outcome::LostDataDiscarded(self.discard_lost_data(request, change));

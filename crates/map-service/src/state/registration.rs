@@ -104,6 +104,7 @@ impl MapState {
             exclusion: None,
             old_disk_incarnation: Incarnation(0),
             copied_disk_incarnation: Incarnation(0),
+            maintenance: None,
             was_active_at_loss: false,
         };
         let configured_failure_domain =
@@ -165,7 +166,9 @@ impl MapState {
         }
         if is_old_disk {
             self.forget_copies(server_id, change);
+            self.end_maintenance(&self.list_maintained_servers(), change);
         }
+        self.record_outage(server_id, false, change);
         has_new_domain
     }
 
@@ -175,6 +178,7 @@ impl MapState {
     /// has three copies elsewhere.
     fn supersede_server(&mut self, old_id: ServerId, new_id: ServerId, change: &mut Change) {
         record_coverage("map: another store takes over a name");
+        self.end_maintenance(&self.list_maintained_servers(), change);
         self.server_records.entry(old_id).and_modify(|record| record.is_superseded = true);
         let Some(old_server) = self.map.servers.get_mut(&old_id) else { return };
         let name = old_server.name.clone();
@@ -226,6 +230,9 @@ impl MapState {
             if !was_usable || !liveness.is_usable() {
                 self.require_new_reports(change);
             }
+        }
+        if was_usable && !liveness.is_usable() {
+            self.record_outage(member.server_id, true, change);
         }
         self.mark_servers_changed(change);
     }

@@ -17,6 +17,12 @@ pub(super) struct Availability {
     has_shared_domain: bool,
 }
 
+impl Availability {
+    pub fn is_fully_redundant(&self) -> bool {
+        self.is_writable && self.copy_count == REPLICA_COUNT && !self.has_shared_domain
+    }
+}
+
 /// The number of groups in each condition.
 pub(super) struct GroupSummary {
     pub counts: GroupCounts,

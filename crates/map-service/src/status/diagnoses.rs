@@ -58,7 +58,17 @@ fn diagnose_servers(state: &MapState, status: &Status) -> Vec<Diagnosis> {
             },
             "Restart them, and keep their disks. Some groups cannot recover without them.",
         ),
-        &|entry| is_down(entry) && !state.server_records[&entry.server_id].is_superseded,
+        &|entry| {
+            is_down(entry)
+                && !state.server_records[&entry.server_id].is_superseded
+                && entry.server.maintenance.is_none()
+        },
+    );
+    check(
+        DiagnosisKind::ServerMaintenance,
+        "In maintenance",
+        "Their data is repaired if they are down at its end, or if another server fails. `epochfs server maintenance --end NAMES` ends it now.",
+        &|entry| entry.server.maintenance.is_some(),
     );
     check(
         DiagnosisKind::ServerDown,
@@ -232,7 +242,9 @@ fn diagnose_unreachable_pairs(state: &MapState, live_figures: &LiveFigures) -> O
 fn diagnose_migration(status: &Status, live_figures: &LiveFigures) -> Option<Diagnosis> {
     let (remaining, idle_time) =
         (format_bytes(status.migration.remaining_bytes), live_figures.migration_rate.idle_time);
-    let (kind, message, remedy) = if status.migration.is_complete {
+    let (kind, message, remedy) = if status.migration.is_complete
+        || status.servers.iter().any(|entry| entry.server.maintenance.is_some())
+    {
         return None;
     } else if status.migration.settings.is_paused {
         let message = format!("The migration is paused with {remaining} left. Repair continues.");

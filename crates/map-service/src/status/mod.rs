@@ -4,6 +4,7 @@ mod availability;
 mod awaited_servers;
 mod coding;
 mod diagnoses;
+mod disks;
 mod lost_state;
 mod overdue_proposals;
 mod stop;
@@ -22,6 +23,7 @@ use crate::traffic::MigrationRate;
 use availability::{GroupSummary, summarize_groups};
 pub use availability::{list_corrupt_data, list_damaged_groups};
 pub use coding::depends_on_missing_reports;
+pub use disks::{InactiveDisks, iter_inactive_disks};
 pub use lost_state::{diagnose_lost_state, diagnose_missing_creation};
 pub use stop::check_stop;
 
@@ -30,6 +32,7 @@ pub use stop::check_stop;
 pub struct LiveFigures {
     pub migration_rate: MigrationRate,
     pub unreachable_pairs: Vec<(ServerId, ServerId)>,
+    pub inactive_disks: InactiveDisks,
     pub stalls: Vec<(ServerId, StoreStall)>,
     /// The proposals up to this revision make no progress.
     pub overdue_revision: Option<Revision>,
@@ -42,11 +45,14 @@ pub fn create_status(state: &MapState, live_figures: &LiveFigures) -> Status {
     let totals = state.compute_totals();
     let (space, coded) = (PoolSpace::new(state, &[]), &live_figures.coded);
     let blocking_ids = state.list_blocking_servers(&space);
+    let disk_bytes: u64 =
+        iter_inactive_disks(state, &live_figures.inactive_disks).map(|(_, disk)| disk.stored_bytes).sum();
     let is_complete = groups.clean == groups.total
+        && disk_bytes == 0
         && blocking_ids.is_empty()
         && coded.is_fully_redundant()
         && !state.has_leaving_holder();
-    let remaining_bytes = if is_complete { 0 } else { estimate_remaining_bytes(state, &space, coded) };
+    let remaining_bytes = if is_complete { 0 } else { estimate_remaining_bytes(state, &space, coded) + disk_bytes };
     let bytes_per_second = if is_complete { 0 } else { live_figures.migration_rate.get_bytes_per_second() };
     let is_moving =
         !state.map.migration.is_paused && groups.unwritable + groups.unreadable == 0 && coded.damaged_files.is_empty();
@@ -83,6 +89,7 @@ pub fn create_status(state: &MapState, live_figures: &LiveFigures) -> Status {
     status.diagnoses = diagnoses::list_diagnoses(state, &status, live_figures);
     status.diagnoses.extend(diagnoses::diagnose_shared_domains(&status, shared_domain_count));
     status.diagnoses.extend(stores::diagnose_stores(&space, &blocking_ids, &status, live_figures));
+    status.diagnoses.extend(disks::diagnose_disks(state, &live_figures.inactive_disks));
     status.diagnoses.extend(coding::diagnose_coded_data(state, &status, coded));
     if let Some(revision) = live_figures.overdue_revision {
         overdue_proposals::report_overdue_proposals(state, revision, &mut status);

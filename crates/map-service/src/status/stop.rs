@@ -6,8 +6,9 @@ use std::time::SystemTime;
 use epochfs_map::Group;
 use epochfs_protocol::admin::AdminRefusal;
 use epochfs_runtime::{Safeguard, is_safeguard_enabled};
-use epochfs_types::{PARITY_COUNT, REPLICA_COUNT, ServerId};
+use epochfs_types::{GroupIndex, PARITY_COUNT, REPLICA_COUNT, ServerId};
 
+use super::availability::get_availability;
 use super::coding::list_corrupt_holders;
 use super::summarize_groups;
 use crate::coded_reports::CodedSummary;
@@ -16,22 +17,29 @@ use crate::text::join_names;
 
 /// Succeeds if every group stays readable and writable without `names`, and has recovered from earlier failures.
 ///
-/// `silent_ids` are about to be marked down, and count as down.
+/// `silent_ids` are about to be marked down, and count as down. So do the other servers that are in maintenance.
 pub fn check_stop(
     state: &MapState,
     names: &[String],
     silent_ids: &[ServerId],
     coded: &CodedSummary,
 ) -> Result<(), AdminRefusal> {
-    let find_server = |name: &String| {
-        state.find_server(name).ok_or_else(|| AdminRefusal(format!("no server is named {name}. See `epochfs status`.")))
-    };
-    let mut server_ids = names.iter().map(find_server).collect::<Result<Vec<_>, _>>()?;
+    let mut server_ids = state.find_servers(names)?;
     server_ids.retain(|server_id| state.map.servers[server_id].is_in_service());
     if server_ids.is_empty() {
         return Ok(());
     }
     let is_running = server_ids.iter().any(|server_id| state.get_live_member(*server_id).is_some());
+    let maintained_ids =
+        Vec::from_iter(state.list_maintained_servers().into_iter().filter(|id| !server_ids.contains(id)));
+    if maintained_ids.iter().any(|server_id| state.is_in_service(*server_id)) {
+        return Err(AdminRefusal(format!(
+            "cannot stop {}: these servers are in maintenance, and count as down: {}. Wait until they have restarted, or \
+             run `epochfs server maintenance --end` with their names.",
+            join_names(names),
+            join_names(&state.list_server_names(&maintained_ids))
+        )));
+    }
     let other_silent_ids = Vec::from_iter(silent_ids.iter().copied().filter(|id| !server_ids.contains(id)));
     let before = mark_servers_down(state, &other_silent_ids);
     let after = mark_servers_down(&before, &server_ids);
@@ -77,12 +85,18 @@ fn check_free_space(before: &MapState, after: &MapState) -> Result<(), String> {
     }
 }
 
-/// Fails while any server is catching up, also one that shares no group with `server_ids`.
+/// Fails while any data lacks three copies in different racks, also in a group that does not have `server_ids`.
+///
+/// The copies of former members count, so a migration does not matter.
 fn check_recovery(state: &MapState, server_ids: &[ServerId]) -> Result<(), String> {
-    let group_count = state.map.groups.iter().filter(|group| !state.has_three_complete_members(group)).count();
+    let is_recovering = |(index, group): &(GroupIndex, &Group)| {
+        let is_redundant = || group.proposal.is_none() && get_availability(state, *index).is_fully_redundant();
+        !state.has_three_complete_members(group) && !is_redundant()
+    };
+    let group_count = state.map.iter_groups().filter(is_recovering).count();
     if group_count > 0 && is_safeguard_enabled(Safeguard::StopAfterRecovery) {
         return Err(format!(
-            "{group_count} groups are still changing or have a member that is catching up. Run `epochfs migration wait`, \
+            "{group_count} groups are still changing or lack a copy on a member that is catching up. Run `epochfs migration wait`, \
              and retry."
         ));
     }

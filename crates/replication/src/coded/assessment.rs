@@ -123,7 +123,12 @@ impl Replica {
             FragmentHealth::Unconfirmed => repair_delay.min(INVENTORY_TIMEOUT).saturating_sub(silence),
             _ => Duration::ZERO,
         };
-        let remaining_delay = unusable.iter().map(get_remaining_delay).min().unwrap_or(Duration::MAX);
+        let is_planned = results.iter().zip(receipts).all(|(&(health, silence), receipt)| {
+            let is_maintained = || servers.get(&receipt.server_id).is_some_and(|holder| holder.maintenance.is_some());
+            health == FragmentHealth::Usable || (silence < Duration::MAX && is_maintained())
+        });
+        let remaining_delay = unusable.iter().map(get_remaining_delay).min().filter(|_| !is_planned);
+        let remaining_delay = remaining_delay.unwrap_or(Duration::MAX);
 
         let holders = Vec::from_iter(receipts.iter().filter_map(|receipt| servers.get(&receipt.server_id)));
         let has_shared_domain = (0..holders.len())
@@ -199,6 +204,7 @@ impl Replica {
             (_, Some(start_time)) => {
                 // A clock that is behind the map service's cannot tell the duration, and must not postpone the repair.
                 let silence = conditions.wall_time.duration_since(start_time).ok();
+                let silence = silence.or(holder.maintenance.map(|_| Duration::ZERO));
                 (
                     FragmentHealth::Unreachable,
                     silence.filter(|_| holder.state == ServerState::Active).unwrap_or(Duration::MAX),

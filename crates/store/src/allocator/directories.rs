@@ -23,8 +23,11 @@ impl Allocator {
         for directory_index in self.directories.len()..table.len() {
             self.directories.push(Directory::default());
             for (class, mode) in LANE_KINDS.into_iter().flat_map(|kind| std::iter::repeat_n(kind, writer_count)) {
-                let stream =
-                    if class == PayloadClass::Fragment { Stream::Fragments { directory_index } } else { Stream::Records };
+                let stream = if class == PayloadClass::Fragment {
+                    Stream::Fragments { directory_index }
+                } else {
+                    Stream::Records
+                };
                 self.lanes.push(Lane::new(mode, stream, sector_bytes));
             }
         }
