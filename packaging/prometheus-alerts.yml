@@ -17,6 +17,13 @@ groups:
         annotations:
           summary: "{{ $value }} groups accept no writes."
           remedy: Restart or add servers, so that three failure domains have a usable one.
+      - alert: EpochfsPoolFull
+        expr: epochfs_map_pool_full == 1 and epochfs_raft_is_leader == 1
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: Writes fail, because the pool is full.
+          remedy: Delete files, or add disks or servers. `epochfs status` names the full servers.
       - alert: EpochfsMapServiceHasNoLeader
         expr: absent(epochfs_raft_is_leader == 1 and on (instance) epochfs_node_info{role="map"})
         for: 1m
@@ -32,7 +39,9 @@ groups:
           summary: The metadata service has no leader, so files cannot be opened or closed.
           remedy: Restart a majority of its members.
       - alert: EpochfsDataDegraded
-        expr: epochfs_map_groups_degraded > 0 and epochfs_raft_is_leader == 1
+        expr: >-
+          epochfs_map_groups_degraded > 0 and epochfs_raft_is_leader == 1
+          unless on (instance) epochfs_map_server_maintenance == 1
         for: 30m
         labels: { severity: warning }
         annotations:
@@ -46,7 +55,9 @@ groups:
           summary: "At least {{ $value }} files have coded data with too few fragments."
           remedy: Restart the servers that `epochfs status` names. `epochfs locate --damaged` lists the files.
       - alert: EpochfsCodedDataDegraded
-        expr: epochfs_map_coded_degraded_bytes + epochfs_map_groups_unreported > 0 and epochfs_raft_is_leader == 1
+        expr: >-
+          epochfs_map_coded_degraded_bytes + epochfs_map_groups_unreported > 0 and epochfs_raft_is_leader == 1
+          unless on (instance) epochfs_map_server_maintenance == 1
         for: 30m
         labels: { severity: warning }
         annotations:
@@ -59,27 +70,62 @@ groups:
         annotations:
           summary: Coding is on, but new writes get three copies, so checkpoints are slower.
           remedy: "`epochfs coding show` says which failure domains limit the width."
+      - alert: EpochfsUnhealthy
+        expr: >-
+          epochfs_map_health > 0 and epochfs_raft_is_leader == 1
+          unless on (instance) epochfs_map_server_maintenance == 1
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: The cluster's health is not `ok`.
+          remedy: "`epochfs status` gives the causes and their remedies."
+      - alert: EpochfsDiskFailed
+        expr: epochfs_map_disk_failed == 1
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "The disk {{ $labels.directory }} of {{ $labels.server }} in {{ $labels.rack }} has failed."
+          remedy: "Mount an empty disk there, and run `epochfs disk replace {{ $labels.server }} {{ $labels.directory }}`."
+      - alert: EpochfsServerDown
+        expr: epochfs_map_server_down == 1 unless epochfs_map_server_maintenance == 1
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.server }} in {{ $labels.rack }} is down."
+          remedy: Restart the server, or replace it.
       - alert: EpochfsNodeDown
-        expr: up{job="epochfs"} == 0
+        expr: >-
+          up{job="epochfs"} == 0
+          unless on (instance) (
+            label_replace(last_over_time(epochfs_node_info{role="storage"}[7d]), "server", "$1", "name", "(.*)")
+            and on (server) (epochfs_map_server_down == 1 or epochfs_map_server_maintenance == 1)
+          )
         for: 5m
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} does not answer."
           remedy: Restart the node, or replace it.
+      - alert: EpochfsMountDown
+        expr: up{job="epochfs-mounts"} == 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The mount on {{ $labels.instance }} does not answer."
+          remedy: Check its host. `epochfs client list` shows whether it still has a session.
       - alert: EpochfsServerExcluded
-        expr: epochfs_map_servers_excluded > 0 and epochfs_raft_is_leader == 1
+        expr: epochfs_map_server_excluded == 1 unless epochfs_map_server_maintenance == 1
         for: 10m
         labels: { severity: warning }
         annotations:
-          summary: "{{ $value }} running servers are slow, stalled, full or cut off, and receive no new writes."
-          remedy: "`epochfs status` names them. Check their disks and networks."
+          summary: "{{ $labels.server }} in {{ $labels.rack }} is slow, stalled, full or cut off, and gets no new writes."
+          remedy: "`epochfs status` gives the reason. Check its disks and its network."
       - alert: EpochfsServerNearlyFull
-        expr: epochfs_storage_available_bytes / epochfs_storage_capacity_bytes < 0.1
+        expr: epochfs_map_server_available_bytes / epochfs_map_server_capacity_bytes < 0.1 and epochfs_map_server_down == 0
         for: 10m
         labels: { severity: warning }
         annotations:
-          summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of its space left."
-          remedy: Delete files, add servers, or remove other programs' files from its disks.
+          summary: "{{ $labels.server }} in {{ $labels.rack }} has {{ $value | humanizePercentage }} of its space left."
+          remedy: Delete files, add disks or servers, or remove other programs' files from its disks.
       - alert: EpochfsMigrationStalled
         expr: >-
           epochfs_map_migration_remaining_bytes > 0 and epochfs_map_migration_paused == 0
@@ -90,17 +136,25 @@ groups:
           summary: A migration has work to do, and moves no data.
           remedy: "`epochfs status` says what blocks it."
       - alert: EpochfsCorruptExtents
-        expr: increase(epochfs_storage_corrupt_extents_total[1h]) > 0
+        expr: increase(epochfs_map_server_corrupt_extents[1h]) > 0
         labels: { severity: warning }
         annotations:
-          summary: "{{ $labels.instance }} has read data that failed its checksums."
-          remedy: Check the server's disks, drain it if they are failing, and run `epochfs verify`.
+          summary: "{{ $labels.server }} in {{ $labels.rack }} has read data that failed its checksums."
+          remedy: Check its disks, run `epochfs disk drain` for one that is failing, and run `epochfs verify`.
       - alert: EpochfsLinkFailed
-        expr: increase(epochfs_storage_relayed_requests_total[30m]) > 0
+        expr: increase(epochfs_storage_relayed_requests_total[5m]) > 0
+        for: 6m
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} has relayed requests for a node that cannot reach another server."
           remedy: "`epochfs status` names the link while it is down."
+      - alert: EpochfsClientBlocksOthers
+        expr: increase(epochfs_metadata_invalidation_timeouts_total[5m]) > 0
+        for: 6m
+        labels: { severity: warning }
+        annotations:
+          summary: Changes wait for clients that do not answer.
+          remedy: "`epochfs status` names such a client while it is awaited. `epochfs client evict` ends its session."
       - alert: EpochfsClientEvicted
         expr: increase(epochfs_metadata_timed_out_sessions_total[15m]) > 0
         labels: { severity: info }

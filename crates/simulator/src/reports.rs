@@ -115,12 +115,8 @@ pub async fn request_stop(cluster: &Cluster, names: &[String]) -> bool {
     let groups = survey.list_unreadable_groups(names);
     assert!(servers.is_empty() || groups.is_empty(), "unsafe stop: {groups:?} have no copy without {names:?}");
     if servers.iter().any(|server| server.down_since.is_none()) {
-        for marker in &survey.markers {
-            let mut members =
-                survey.map.groups[marker.group.to_usize()].configuration.iter().flat_map(|active| active.members);
-            let member = members.find(|member| !marker.holder_ids.contains(&member.server_id));
-            assert!(member.is_none(), "early stop: {names:?} may stop while {member:?} has yet to copy {marker:?}");
-        }
+        let groups = survey.list_groups_below(REPLICA_COUNT, &[]);
+        assert!(groups.is_empty(), "early stop: {names:?} may stop while {groups:?} lack a copy");
     }
     cluster.world.record_coverage("check: stop approved");
     true

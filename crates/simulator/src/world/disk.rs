@@ -2,8 +2,10 @@
 
 use std::io::{self, IoSlice};
 use std::sync::Arc;
+use std::time::Duration;
 
 use epochfs_runtime::{Disk, DiskFile, DiskSpace, MemoryDisk};
+use epochfs_store::DiskOpener;
 
 use super::{CrashTrigger, Process, World};
 
@@ -71,6 +73,16 @@ impl Disk for ProcessDisk {
 
     fn get_name(&self) -> String {
         self.disk.get_name()
+    }
+
+    fn get_simulated_delay(&self) -> Option<Duration> {
+        self.process.machine.is_disk_hung(&self.disk).then_some(Duration::from_secs(86_400))
+    }
+}
+
+impl DiskOpener for Process {
+    fn open_disk(&self, name: &str, _may_create: bool) -> io::Result<Arc<dyn Disk>> {
+        self.open_disks().into_iter().find(|disk| disk.get_name() == name).ok_or(io::ErrorKind::NotFound.into())
     }
 }
 

@@ -23,6 +23,7 @@ pub struct Machine {
     /// The host name.
     pub name: Arc<str>,
     disks: Mutex<Vec<Arc<MemoryDisk>>>,
+    hung_disks: Mutex<Vec<Arc<MemoryDisk>>>,
     process: Mutex<Weak<Process>>,
     pub(super) conditions: Mutex<Conditions>,
 }
@@ -45,6 +46,7 @@ impl Machine {
             world: world.clone(),
             name: name.into(),
             disks: Mutex::default(),
+            hung_disks: Mutex::default(),
             process: Mutex::default(),
             conditions: Mutex::default(),
         };
@@ -128,6 +130,20 @@ impl Machine {
     /// Makes the disk operations that start within `duration` hang until its end.
     pub fn hang_disks(&self, duration: Duration) {
         self.conditions.lock().disk_hang_end_time = self.world.get_time() + duration;
+    }
+
+    /// Makes the operations of the disk with `index` hang for ever.
+    pub fn hang_disk(&self, index: usize) {
+        self.hung_disks.lock().push(self.get_disks()[index].clone());
+    }
+
+    pub(super) fn is_disk_hung(&self, disk: &Arc<MemoryDisk>) -> bool {
+        self.hung_disks.lock().iter().any(|hung_disk| Arc::ptr_eq(hung_disk, disk))
+    }
+
+    /// Exchanges the disk with `index` for an empty one. A process keeps the handles that it has.
+    pub fn install_empty_disk(&self, index: usize) {
+        self.disks.lock()[index] = Arc::new(MemoryDisk::new(&format!("{}/{index}", self.name), DISK_CAPACITY_BYTES));
     }
 
     /// Sets the wall clock to a random time, and advances the boot clock by `boot_clock_step`.

@@ -6,6 +6,7 @@ mod damage;
 mod descriptors;
 mod directories;
 mod extents;
+mod failed_directories;
 mod file_systems;
 mod first_directory;
 mod fixtures;
