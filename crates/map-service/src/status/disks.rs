@@ -29,7 +29,7 @@ pub(super) fn diagnose_disks(state: &MapState, disks: &InactiveDisks) -> Vec<Dia
         kind: DiagnosisKind::DiskFailed,
         server_names: vec![server.name.clone()],
         message: format!(
-            "The disk {directory} of {} in rack {} has failed: {}. The server continues on its other disks.",
+            "The disk {directory} of {} in rack {} has failed, and the server continues on its other disks: {}",
             server.name,
             server.failure_domain,
             error.as_deref().unwrap_or_default()

@@ -1,4 +1,4 @@
-//! Refusal of missing, swapped and foreign directories.
+//! Refusal of missing and foreign directories, before format version 4.
 
 use epochfs_runtime::{Disk, MemoryDisk};
 use epochfs_store::{StoreError, StoreOptions};
@@ -24,7 +24,6 @@ fn wrong_directory_is_refused_by_name() {
         let empty = MemoryDisk::new("empty", 16 * MIB);
         let cases = [
             (vec![&first], "second is missing from the configuration"),
-            (vec![&second, &first], "second was formatted at index 1"),
             (vec![&first, &foreign], "foreign belongs to store"),
             (vec![&first, &empty], "empty has no label"),
             (vec![&empty, &second], "empty has no label"),
@@ -36,7 +35,7 @@ fn wrong_directory_is_refused_by_name() {
             assert!(error.to_string().contains(expected_text), "{error}");
         }
         assert_eq!(empty.list_files().unwrap(), [""; 0]);
-        let store = open_store(&[first, second], &StoreOptions::default()).await.unwrap();
+        let store = open_store(&[second, first], &StoreOptions::default()).await.unwrap();
         assert_eq!((store.list_data_ids().len(), find_corrupt_extents(&store).await), (9, Vec::new()));
     });
 }

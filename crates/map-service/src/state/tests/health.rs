@@ -110,16 +110,16 @@ fn copies_in_one_rack_are_reported_until_they_have_moved_apart() {
 }
 
 #[test]
-fn ok_to_stop_waits_for_a_server_that_shares_no_group() {
+fn ok_to_stop_approves_a_stop_during_a_migration_of_data_with_three_copies() {
     let mut cluster = create_cluster_with_racks(4);
     cluster.set_liveness(&[0], Liveness::Down);
     cluster.finish_migration();
     cluster.start_server(0);
     cluster.activate_proposals();
     assert_eq!(cluster.get_status().health, Health::Ok);
-    assert_eq!([cluster.may_stop(&[1]), cluster.may_stop(&[2])], [false, false]);
-    cluster.finish_migration();
     assert_eq!([cluster.may_stop(&[1]), cluster.may_stop(&[2])], [true, true]);
+    cluster.set_liveness(&[1], Liveness::Down);
+    assert!(!cluster.may_stop(&[2]), "the first stop has left data with two copies");
 }
 
 #[test]

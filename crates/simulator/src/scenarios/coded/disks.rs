@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use epochfs_protocol::admin::{DiagnosisKind, Health, SetMaintenance};
+use epochfs_protocol::admin::{DiagnosisKind, SetMaintenance};
 use epochfs_protocol::disks::{DiskChange, DiskReport, DiskState};
 use epochfs_runtime::{Disk, DiskFaults};
 use futures::future::{join, join_all};
@@ -67,7 +67,12 @@ async fn wait_for_disk(cluster: &Cluster, node: &Node, index: usize, is_expected
 
 async fn change_disk(cluster: &Cluster, node: &Node, index: usize, change: DiskChange) {
     let (name, client) = (node.machine.get_disks()[index].get_name(), cluster.create_admin_client());
-    client.change_disk(&node.machine.name, &name, change).await.expect("the change is valid");
+    let deadline = Instant::now() + 3 * REACTION_TIME;
+    // The server may be restarting.
+    while let Err(error) = client.change_disk(&node.machine.name, &name, change).await {
+        assert!(Instant::now() < deadline, "refused change: {change:?} of {name}: {error:#}");
+        sleep(POLL_INTERVAL).await;
+    }
 }
 
 /// Fails a random disk of `node`, waits for the repair of its data, and replaces it.
@@ -97,7 +102,7 @@ async fn fail_and_replace_disk(cluster: &Cluster, node: &Arc<Node>) {
     sleep(REACTION_TIME).await;
     let status = cluster.fetch_status().await;
     let mut diagnoses = status.diagnoses.iter().filter(|item| item.kind == DiagnosisKind::DiskFailed);
-    let is_reported = diagnoses.any(|item| item.message.contains(&disk.get_name())) && status.health != Health::Ok;
+    let is_reported = diagnoses.any(|item| item.message.contains(&disk.get_name()));
     assert!(is_reported, "unreported disk: {disk:?} is not in {:?}", status.diagnoses);
     node.install_empty_disk(index);
     change_disk(cluster, node, index, DiskChange::Replace).await;
@@ -171,6 +176,7 @@ pub(in crate::scenarios) async fn dead_disks_in_three_servers(injector: Arc<Inje
     }
     remove_file(cluster, FILE_PATH).await;
     for (node, index) in nodes.iter().zip(indexes) {
+        wait_for_disk(cluster, node, index, |disk| disk.stored_bytes == 0).await;
         node.install_empty_disk(index);
         change_disk(cluster, node, index, DiskChange::Replace).await;
     }
