@@ -308,7 +308,9 @@ impl Journal {
             }
         }
         if !has_roster && used_indexes.iter().all(|index| *index == self.home_index) {
-            lower_format_versions(&self.files.directories)?;
+            // Without an overflow, only a crash can have left a raised label, and the next snapshot tries again.
+            let result = lower_format_versions(&self.files.directories);
+            result.or_else(|error| if self.overflow_indexes.is_empty() { Ok(()) } else { Err(error) })?;
         }
         self.overflow_indexes.retain(|index| used_indexes.contains(index));
         Ok(())

@@ -88,7 +88,8 @@ fn dead_directory_loses_only_its_own_payloads() {
             disks[index].set_faults(DEAD);
             put_extents(&store).await;
             sleep(REACTION_TIME).await;
-            let lengths = BTreeMap::from_iter(store.take_missing_extents().iter().map(|(_, item)| (item.data_id, item.length)));
+            let lengths =
+                BTreeMap::from_iter(store.take_missing_extents().iter().map(|(_, item)| (item.data_id, item.length)));
             assert_eq!(lengths.values().sum::<u64>(), lost_bytes);
             require_extents(&store, 2 * EXTENT_COUNT, lost_bytes).await;
         });
