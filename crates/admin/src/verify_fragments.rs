@@ -81,7 +81,7 @@ impl AdminClient {
         let geometry = Geometry::from_descriptor(descriptor).ok_or("has an invalid descriptor")?;
         let length = geometry.get_fragment_bytes() as u32;
         let reads = descriptor.iter_fragments().map(|(key, receipt)| async move {
-            let build_request = |fence| ReadFragment { fence, key, offset: 0, length };
+            let build_request = |fence| ReadFragment { fence, key, offset: 0, length, accepts_unverified: false };
             let result = self.call_with_current_epoch(map, receipt.server_id, build_request).await;
             result.map(|reply| reply.payload).map_err(|error| {
                 let name = get_server_name(map, receipt.server_id);

@@ -63,6 +63,10 @@ pub struct ReadFragment {
     pub offset: u32,
     /// Number of bytes, at least 1.
     pub length: u32,
+    /// Whether the holder may return unverified bytes, where it would otherwise read many more. The caller then verifies
+    /// them with the descriptor, and repeats the read without this flag if they do not match.
+    #[serde(with = "epochfs_types::since_v4")]
+    pub accepts_unverified: bool,
 }
 
 /// Those bytes of a coded write that a selection contains.

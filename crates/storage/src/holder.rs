@@ -193,7 +193,7 @@ impl Holder {
 
     async fn read_fragment(
         &self,
-        &ReadFragment { fence, key, offset, length }: &ReadFragment,
+        &ReadFragment { fence, key, offset, length, accepts_unverified }: &ReadFragment,
     ) -> Result<(Checksums, Bytes), Refusal> {
         self.node.check_group_indexes(&[key.group])?;
         self.node.admit_request(&fence).await?;
@@ -201,8 +201,12 @@ impl Holder {
         let buffer_bytes = length.clamp(BLOCK_SIZE_BYTES as u32, MAX_EXTENT_BYTES as u32);
         let permit = self.read_budget.acquire_permit(fence.session_id, buffer_bytes).await;
         self.node.pacer.record_client_read(length.into());
-        let result =
-            self.node.groups.store.read_fragment(&key, offset.into()..u64::from(offset) + u64::from(length)).await;
+        let (store, range) = (&self.node.groups.store, offset.into()..u64::from(offset) + u64::from(length));
+        let result = if accepts_unverified && let Some(data) = store.read_unverified_part(&key, &range).await {
+            Ok((data.clone(), compute_checksums(range.start, &data)))
+        } else {
+            store.read_fragment(&key, range).await
+        };
         let (data, checksums) = result.map_err(|error| match error {
             FragmentError::Missing => Refusal::FragmentMissing,
             FragmentError::Corrupt => Refusal::DataUnreadable,

@@ -201,10 +201,19 @@ impl Location {
 
     /// Reads and verifies this location, which was selected for `range`, and returns the bytes within `range`.
     pub async fn read_verified(self, range: Range<u64>, mode: IoMode) -> Result<Bytes, String> {
+        self.read_and_check(mode, move |location, bytes| location.verify_bytes(bytes, range)).await
+    }
+
+    /// Reads this location, and passes its bytes through `check_bytes` on the thread that has read them.
+    pub async fn read_and_check(
+        self,
+        mode: IoMode,
+        check_bytes: impl FnOnce(&Self, Bytes) -> Result<Bytes, String> + Send + 'static,
+    ) -> Result<Bytes, String> {
         let read_cached = || self.segment.try_read_cached(self.segment_offset, self.length as usize);
         let read_unsynced = || self.segment.find_unwritten_bytes(self.segment_offset, self.length as usize);
         match if mode == IoMode::Buffered { read_cached() } else { read_unsynced() } {
-            Some(bytes) => self.verify_bytes(bytes, range),
+            Some(bytes) => check_bytes(&self, bytes),
             None => {
                 let (directory, path) = (self.segment.directory.clone(), (self.segment.files.clone(), self.segment.id));
                 let read = async {
@@ -212,7 +221,7 @@ impl Location {
                     let read = move |_: &_, _: &_| {
                         let _permit = permit;
                         let bytes = self.read_unverified(mode).map_err(|error| error.to_string())?;
-                        self.verify_bytes(bytes, range)
+                        check_bytes(&self, bytes)
                     };
                     directory.run_operation(OperationKind::Read, false, read).await
                 };

@@ -20,6 +20,9 @@ use crate::segment::{IoMode, Segment, SegmentId};
 use crate::store::Shared;
 use crate::{GroupMetadata, Store, StoreError};
 
+/// A read skips its verification only if that spares this many bytes, and a quarter of its length.
+const MIN_SPARED_BYTES: u32 = 8 << 10;
+
 /// A fragment whose payload is synced, and that is not in the index yet. Dropping it frees its space.
 #[must_use]
 pub struct WrittenFragment(Fragment);
@@ -155,6 +158,23 @@ impl<M: GroupMetadata> Store<M> {
         let bytes = self.read_location(key, location, range.clone(), mode).await?;
         let checksums = stored_checksums.unwrap_or_else(|| compute_checksums(range.start, &bytes));
         Ok((bytes, checksums))
+    }
+
+    /// Returns exactly the offsets `range` of a fragment, if [`Self::read_fragment`] would read much more to verify them.
+    ///
+    /// Returns `None` otherwise, and in every case that the other function must report.
+    pub async fn read_unverified_part(&self, key: &FragmentKey, range: &Range<u64>) -> Option<Bytes> {
+        let blocks = {
+            let state = &*self.lock_group(key.group).state;
+            let location = state.fragments.0.get(key).filter(|fragment| !fragment.is_corrupt())?.get_location();
+            (!range.is_empty() && range.end <= location.length.into()).then(|| location.select_blocks(0, range))?
+        };
+        let length = (range.end - range.start) as u32;
+        if blocks.length - length < MIN_SPARED_BYTES.max(length / 4) {
+            return None;
+        }
+        let segment_offset = blocks.segment_offset + u32::from(blocks.head_bytes);
+        Location { segment_offset, length, ..blocks }.read_and_check(IoMode::Buffered, |_, bytes| Ok(bytes)).await.ok()
     }
 
     /// Reads and verifies a whole fragment without the page cache, for scrub. A failure marks it as corrupt.

@@ -82,6 +82,8 @@ struct Target {
 /// Invariant: it returns only bytes that match the descriptor's checksums.
 pub(super) struct Decoder {
     pub geometry: Geometry,
+    /// Whether received bytes have differed from the descriptor's checksums.
+    pub has_mismatch: bool,
     targets: Vec<Target>,
     sources: Vec<Source>,
 }
@@ -99,7 +101,7 @@ impl Decoder {
             }
             targets.push(Target { range: range.clone(), blocks, indexes });
         }
-        Some(Self { geometry, targets, sources })
+        Some(Self { geometry, has_mismatch: false, targets, sources })
     }
 
     pub fn lower_availability(&mut self, index: usize, availability: Availability) {
@@ -263,6 +265,7 @@ impl Decoder {
     /// Discards the parts that have changed in transit, or else the data fragments that hold the payload's `indexes`.
     fn discard_corrupt_parts(&mut self, indexes: Range<usize>) -> Result<(), CodedReadError> {
         record_coverage("coded read: checksum mismatch");
+        self.has_mismatch = true;
         let has_changed =
             |index: &usize| self.sources[*index].part.as_ref().is_some_and(|part| !part.matches_checksums());
         let mut corrupt_indexes = Vec::from_iter((0..self.sources.len()).filter(has_changed));

@@ -29,6 +29,11 @@ pub trait FragmentSource: Sync {
         std::future::pending()
     }
 
+    /// Makes the holders verify all further parts. Returns whether earlier parts may be unverified.
+    fn require_verification(&self) -> bool {
+        false
+    }
+
     /// Is told that the read has succeeded by means of parity, while `awaited_indexes` had not arrived.
     fn record_recovery(&self, _awaited_indexes: &[usize]) {}
 }
@@ -60,12 +65,22 @@ pub async fn decode_ranges(
     ranges: &[Range<u64>],
     source: &impl FragmentSource,
 ) -> Result<Vec<Vec<Bytes>>, CodedReadError> {
-    let mut decoder = Decoder::new(descriptor, ranges).ok_or_else(|| reject_descriptor(descriptor))?;
     let mut indexes = 0..descriptor.receipts.len();
-    for index in indexes.clone().filter(|index| source.should_avoid(*index)) {
-        decoder.lower_availability(index, Availability::Slow);
-    }
-    let range_chunks = match fetch_parts(&mut decoder, source).await {
+    let (mut decoder, result) = loop {
+        let mut decoder = Decoder::new(descriptor, ranges).ok_or_else(|| reject_descriptor(descriptor))?;
+        for index in indexes.clone().filter(|index| source.should_avoid(*index)) {
+            decoder.lower_availability(index, Availability::Slow);
+        }
+        let result = fetch_parts(&mut decoder, source).await;
+        let is_unreadable = |index| decoder.get_availability(index) == Availability::Unreadable;
+        let may_be_corrupt = decoder.has_mismatch || (result.is_err() && indexes.clone().any(is_unreadable));
+        // Only a holder's verification shows which fragment is corrupt, and starts its repair.
+        if !(may_be_corrupt && source.require_verification()) {
+            break (decoder, result);
+        }
+        record_coverage("coded read: repeated with verification");
+    };
+    let range_chunks = match result {
         Err(CodedReadError::Unreadable | CodedReadError::Unreachable)
             if indexes.any(|index| decoder.get_availability(index) == Availability::Unreadable) =>
         {

@@ -1,6 +1,7 @@
 //! Reads of coded extents from their holders.
 
 use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
 use epochfs_codec::Geometry;
@@ -35,7 +36,8 @@ impl StorageClient {
         ranges: &[Range<u64>],
         session_id: Option<SessionId>,
     ) -> Result<Vec<Vec<Bytes>>, CodedReadError> {
-        decode_ranges(descriptor, ranges, &Holders::new(self, descriptor, session_id)).await
+        let holders = Holders { accepts_unverified: true.into(), ..Holders::new(self, descriptor, session_id) };
+        decode_ranges(descriptor, ranges, &holders).await
     }
 
     /// Returns the whole fragment `index` as its holder stores it.
@@ -54,11 +56,13 @@ struct Holders<'a> {
     descriptor: &'a Descriptor,
     session_id: Option<SessionId>,
     start_time: Instant,
+    /// See [`ReadFragment::accepts_unverified`].
+    accepts_unverified: AtomicBool,
 }
 
 impl<'a> Holders<'a> {
     fn new(client: &'a StorageClient, descriptor: &'a Descriptor, session_id: Option<SessionId>) -> Self {
-        Self { client, descriptor, session_id, start_time: Instant::now() }
+        Self { client, descriptor, session_id, start_time: Instant::now(), accepts_unverified: AtomicBool::new(false) }
     }
 }
 
@@ -81,6 +85,10 @@ impl FragmentSource for Holders<'_> {
         }
     }
 
+    fn require_verification(&self) -> bool {
+        self.accepts_unverified.swap(false, Ordering::Relaxed)
+    }
+
     fn record_recovery(&self, awaited_indexes: &[usize]) {
         self.client.shared.fragment_reads.lock().record_recovery(Instant::now());
         self.client.update_statistics(|statistics| statistics.decoded_read_count += 1);
@@ -100,7 +108,9 @@ impl FragmentSource for Holders<'_> {
                 return Err(CodedReadError::Unreadable);
             }
             let destination = Destination { map: &map, server_id: receipt.server_id };
-            let request = ReadFragment { fence: destination.build_fence(session_id), key, offset, length };
+            let (fence, accepts_unverified) =
+                (destination.build_fence(session_id), self.accepts_unverified.load(Ordering::Relaxed));
+            let request = ReadFragment { fence, key, offset, length, accepts_unverified };
             let call = client.start_read_call(destination, &reservation, &request);
             drop(map);
             match async { client.receive_read_reply(receipt.server_id, &reservation, &mut call?).await }.await {

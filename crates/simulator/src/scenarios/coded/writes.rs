@@ -7,7 +7,7 @@ use std::time::Duration;
 use epochfs_client::OpenOptions;
 use epochfs_protocol::coding::SetCoding;
 use epochfs_protocol::metadata::EvictClient;
-use epochfs_types::GroupIndex;
+use epochfs_types::{Descriptor, GroupIndex};
 use futures::future::join;
 use tokio::time::sleep;
 
@@ -192,11 +192,16 @@ pub async fn coded_writes_after_truncations(injector: Arc<Injector>) {
     check_range(cluster, PATH, 0, &expected_data).await;
 }
 
-/// A rank's records are short and far apart, so each stripe has a narrow code. They survive the loss of two servers.
-pub async fn scattered_records_with_narrow_codes(injector: Arc<Injector>) {
+pub fn use_default_coded_length(settings: &mut Settings) {
+    super::use_idle_pool(settings);
+    settings.min_coded_write_bytes = 512 << 10;
+}
+
+/// Saves one to four short records in each stripe. Returns each one's offset and bytes, and its descriptor if it is coded.
+async fn save_scattered_records(cluster: &Cluster) -> Vec<(u64, Vec<u8>, Option<Arc<Descriptor>>)> {
     const RECORD_BYTES: usize = 47_008;
     const STRIPE_COUNT: u64 = 16;
-    let (cluster, world, mut records) = (&injector.cluster, &injector.cluster.world, Vec::new());
+    let mut records = Vec::new();
     for stripe_index in 0..STRIPE_COUNT {
         let offsets = (0..1 + stripe_index % 4).map(|index| stripe_index * STRIPE_BYTES + index * 200_000 + 7);
         records.extend(offsets.map(|offset| (offset, generate_data(cluster, RECORD_BYTES))));
@@ -212,16 +217,38 @@ pub async fn scattered_records_with_narrow_codes(injector: Arc<Injector>) {
     };
     let data_id = run_without_error(&cluster.draw_node(&[NodeKind::Client]), write).await;
     let primary = get_primary(cluster).await;
-    let find_width =
-        |offset| Some(primary.find_descriptor(ByteAddress { group: GroupIndex(0), data_id, offset })?.receipts.len());
-    let widths = BTreeSet::from_iter(records.iter().filter_map(|(offset, _)| find_width(*offset)));
-    assert!(widths.len() > 2 && widths.first() == Some(&5), "the records have the widths {widths:?}");
+    let find_descriptor = |offset| primary.find_descriptor(ByteAddress { group: GroupIndex(0), data_id, offset });
+    records.into_iter().map(|(offset, data)| (offset, data, find_descriptor(offset))).collect()
+}
 
-    sleep(world.draw_duration(10_000)).await;
+/// A rank's records are short and far apart, so each stripe has a narrow code. They survive the loss of two servers.
+pub async fn scattered_records_with_narrow_codes(injector: Arc<Injector>) {
+    let cluster = &injector.cluster;
+    let records = save_scattered_records(cluster).await;
+    let widths = BTreeSet::from_iter(records.iter().flat_map(|record| &record.2).map(|code| code.receipts.len()));
+    assert!(widths.len() > 2 && widths.first() == Some(&5), "the records have the widths {widths:?}");
+    sleep(cluster.world.draw_duration(10_000)).await;
     let nodes = cluster.draw_servers::<2>();
     let _holds = nodes.each_ref().map(Node::hold_restart);
     nodes.iter().for_each(|node| node.machine.lose_power());
-    for (offset, data) in &records {
+    for (offset, data, _) in &records {
         check_range(cluster, PATH, *offset, data).await;
     }
+}
+
+/// A holder returns a part of a block without verifying it. The reader finds it corrupt, and the holder learns of that.
+pub async fn corrupt_part_of_a_fragment_block(injector: Arc<Injector>) {
+    let (cluster, world) = (&injector.cluster, &injector.cluster.world);
+    let records = save_scattered_records(cluster).await;
+    // The second of four records starts in the middle of the second of six data fragments.
+    let (offset, data, descriptor) = &records[records.len() - 3];
+    let (key, receipt) = descriptor.iter().flat_map(|code| code.iter_fragments()).nth(1).expect("the record is coded");
+    let holder = cluster.find_server(&cluster.fetch_map().await, receipt.server_id).expect("no server was erased");
+    injector.corrupt_bytes(&holder, &data[100..132]);
+    check_range(cluster, PATH, *offset, data).await;
+    assert!(world.get_coverage_count("coded read: repeated with verification") > 0, "the first read was verified");
+    assert!(
+        world.get_coverage_count("store_corrupt_fragment") > 0,
+        "the holder has not noticed that {key:?} is corrupt"
+    );
 }
