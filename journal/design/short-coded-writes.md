@@ -39,7 +39,19 @@ not measured alone.
 ## Costs
 
 - In the 16-mount rows, the mounts' CPU time rose from about 6 to 9.5 s/GiB, and that of the servers fell from 18 to 26 to 16 to 20.
-- Reading those records back fell from 257 to 335 MiB/s to 171 to 209, because a holder reads whole blocks of 64 KiB to verify them.
+- Reading those records back became slower, because a holder read whole blocks of 64 KiB to verify them. The client verifies each
+  record with the descriptor anyway, so a holder now returns a small part of a block unverified. Finer checksums would have needed
+  a new stored format, and a cache of blocks depends on the ranks' timing.
+
+| Restart read, MiB/s, one run | Three copies | Narrow codes | And unverified parts (debug build) | One file per rank |
+|---|---|---|---|---|
+| 16 mounts, 16 ranks | 328 | 188 | 320 | 339 |
+| 64 ranks, round-robin | 335 | 209 | 305 | |
+| 64 ranks, consecutive | 257 | 171 | 195 | |
+| 4 mounts, round-robin (partly coded before) | 416 | 322 | 671 | 677 |
+| 4 mounts, consecutive (the same) | 318 | 264 | 372 | |
+
+Why the consecutive rows stay slow was not examined.
 
 ## What remains
 
