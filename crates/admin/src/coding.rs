@@ -18,6 +18,8 @@ pub struct CodingView {
     pub width_limit: Option<String>,
     pub fragment_bytes: u64,
     pub coded_bytes: u64,
+    /// The part of `coded_bytes` whose policy keeps it coded.
+    pub permanent_bytes: u64,
     pub due_bytes: u64,
     pub degraded_bytes: u64,
     pub damaged_file_count: u64,
@@ -35,6 +37,7 @@ impl From<&CodingStatus> for CodingView {
             width_limit: status.width_limit.as_ref().map(|limit| describe_width_limit(limit, status.width)),
             fragment_bytes: status.fragment_bytes,
             coded_bytes: status.coded_bytes,
+            permanent_bytes: status.permanent_bytes,
             due_bytes: status.due_bytes,
             degraded_bytes: status.degraded_bytes,
             damaged_file_count: status.damaged_file_count,

@@ -83,6 +83,10 @@ pub enum Safeguard {
     SpareCheck,
     /// No rebuild replaces a holder whose drain has promised three copies.
     DrainConversion,
+    /// A file with the policy `coded` keeps its fragments.
+    CodedPolicy,
+    /// A primary asks for a file's policy before it converts or moves the file's data.
+    PolicyConfirmation,
     /// A fragment is unusable until its restarted holder has listed it.
     RestartedHolder,
     /// A report has the epoch of the server table with which its group was scanned.

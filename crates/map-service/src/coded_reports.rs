@@ -35,6 +35,7 @@ pub struct CodedSummary {
     /// Whether a group has no report since the operator's last request for conversion.
     pub is_request_unreported: bool,
     pub coded_bytes: u64,
+    pub permanent_bytes: u64,
     pub due_bytes: u64,
     pub requested_bytes: u64,
     /// Bytes that a repair or a drain converts, each of which is written three times. A rebuilt byte counts as a third.
@@ -140,9 +141,16 @@ impl CodedSummary {
         self.unreported_groups.is_empty() && self.degraded_bytes == 0 && self.shared_domain_group_count == 0
     }
 
+    /// Returns the part of `bytes` that stays coded, if they are typical of all coded data.
+    pub fn get_permanent_part(&self, bytes: u64) -> u64 {
+        let product = u128::from(bytes) * u128::from(self.permanent_bytes.min(self.coded_bytes));
+        product.checked_div(self.coded_bytes.into()).map_or(0, |part| part as u64)
+    }
+
     fn add_sizes(&mut self, report: &CodedGroupReport) {
         self.discarded_groups.extend(report.has_discarded_extent.then_some(report.group));
         add_bytes(&mut self.coded_bytes, report.coded_bytes);
+        add_bytes(&mut self.permanent_bytes, report.permanent_bytes);
         add_bytes(&mut self.due_bytes, report.due_bytes);
         add_bytes(&mut self.requested_bytes, report.requested_bytes);
         let mut migration_bytes = if report.has_shared_domain { report.due_bytes } else { report.degraded_bytes };

@@ -3,6 +3,7 @@
 mod replacement;
 
 use std::collections::BTreeMap;
+use std::sync::OnceLock;
 use std::time::{Duration, SystemTime};
 
 use epochfs_types::{Descriptor, Epoch, MAX_WIDTH, MIN_WIDTH, ServerId};
@@ -13,6 +14,10 @@ use crate::{ClusterMap, Layout, Server, ServerState};
 
 /// 2^64 divided by the golden ratio. Its multiples are spread evenly, so consecutive stripes are too.
 const STRIPE_INCREMENT: u64 = 0x9e37_79b9_7f4a_7c15;
+/// Number of orders of the servers. Each gives a server other partners, which share the reads of its repair.
+const RING_COUNT: usize = 8;
+/// Consecutive stripes of a file that use one ring, and so are spread evenly over its servers.
+const STRIPES_PER_RING: u64 = 1024;
 
 /// Whether writes are coded, and when they are converted to three copies. Every change starts an epoch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -104,6 +109,36 @@ pub struct HolderPlacement {
     /// Ordered by failure domain, and then by server ID.
     intervals: Vec<Interval>,
     width: usize,
+    #[serde(skip)]
+    rings: Rings,
+}
+
+/// The intervals in each of [`RING_COUNT`] orders. They follow from the placement, and only writers compute them.
+#[derive(Clone, Debug, Default, Eq)]
+struct Rings([OnceLock<Vec<Interval>>; RING_COUNT]);
+
+impl PartialEq for Rings {
+    fn eq(&self, _: &Self) -> bool {
+        true
+    }
+}
+
+/// Returns `intervals` in the pseudo-random order of `ring_index`. The servers of a failure domain stay adjacent.
+fn shuffle_intervals(intervals: &[Interval], ring_index: usize) -> Vec<Interval> {
+    let get_rank = |interval: &Interval| hash_u64((ring_index as u64) << 32 | u64::from(interval.server_id.0));
+    let (mut servers, mut start) = (Vec::with_capacity(intervals.len()), 0);
+    for domain in intervals.chunk_by(|first, second| first.domain_index == second.domain_index) {
+        for interval in domain {
+            let weight = interval.end.saturating_sub(std::mem::replace(&mut start, interval.end));
+            servers.push(((hash_u64(get_rank(&domain[0])), get_rank(interval)), interval, weight));
+        }
+    }
+    servers.sort_unstable_by_key(|(ranks, ..)| *ranks);
+    let append_interval = |end: &mut u64, (_, interval, weight): (_, &Interval, u64)| {
+        *end += weight;
+        Some(Interval { end: *end, ..*interval })
+    };
+    servers.into_iter().scan(0, append_interval).collect()
 }
 
 impl ClusterMap {
@@ -140,7 +175,7 @@ impl HolderPlacement {
             _ if width == domains.len() || domains.len() < MIN_WIDTH => Some(WidthLimit::DomainCount(domains.len())),
             _ => Some(WidthLimit::HeavyDomain { failure_domain: failure_domain.to_owned(), weight, total_weight }),
         };
-        (Self { intervals, width }, limit)
+        (Self { intervals, width, rings: Rings::default() }, limit)
     }
 
     /// Returns the number of fragments of a new coded write, or `None` if writes are replicated.
@@ -150,19 +185,27 @@ impl HolderPlacement {
 
     /// Returns whether new fragments may be put on `server_id`.
     pub fn is_eligible(&self, server_id: ServerId) -> bool {
-        self.find_interval(server_id).is_some()
+        self.intervals.iter().any(|interval| interval.server_id == server_id)
+    }
+
+    fn get_ring(&self, layout: &Layout, offset: u64) -> &[Interval] {
+        let run_index = offset / u64::from(layout.stripe_size_bytes) / STRIPES_PER_RING;
+        // The other uses of the hash depend on its remainders and on its highest bits.
+        let ring_index = (hash_u64(hash_u64(layout.data_id.0)).wrapping_add(run_index) % RING_COUNT as u64) as usize;
+        self.rings.0[ring_index].get_or_init(|| shuffle_intervals(&self.intervals, ring_index))
     }
 
     /// Returns the holder of each fragment of a write at `offset`, or `None` if writes are replicated.
     pub fn select_holders(&self, layout: &Layout, offset: u64) -> Option<Vec<ServerId>> {
-        let (width, total_weight) = (self.get_width()? as u128, u128::from(self.intervals.last()?.end));
+        let (width, ring) = (self.get_width()? as u128, self.get_ring(layout, offset));
+        let total_weight = u128::from(ring.last()?.end);
         let (hash, stripe) = (hash_u64(layout.data_id.0), offset / u64::from(layout.stripe_size_bytes));
         let start = (u128::from(hash.wrapping_add(stripe.wrapping_mul(STRIPE_INCREMENT))) * total_weight) >> 64;
         let select_holder = |index: u128| {
             // The rotation spreads the parity, which reads skip, over the servers of one set.
             let point_index = (u128::from(hash) + u128::from(stripe) + index) % width;
             let point = (start + point_index * total_weight / width).checked_rem(total_weight)? as u64;
-            Some(self.intervals.get(self.intervals.partition_point(|interval| interval.end <= point))?.server_id)
+            Some(ring.get(ring.partition_point(|interval| interval.end <= point))?.server_id)
         };
         (0..width).map(select_holder).collect()
     }
@@ -171,22 +214,19 @@ impl HolderPlacement {
     ///
     /// It is one of the next two after that holder, so that few distinct sets of holders exist.
     pub fn select_spare(&self, layout: &Layout, offset: u64, holders: &[ServerId], index: usize) -> Option<ServerId> {
-        let mut positions = Vec::from_iter(holders.iter().map(|holder| self.find_interval(*holder)));
+        let ring = self.get_ring(layout, offset);
+        let find_position = |holder: &ServerId| ring.iter().position(|interval| interval.server_id == *holder);
+        let mut positions = Vec::from_iter(holders.iter().map(find_position));
         // The holders are in cyclic order, so the preceding one stands in for one that is no longer eligible.
         positions.rotate_left(index + 1);
         let start = *positions.iter().flatten().next_back()?;
         positions.pop();
-        let used_domains =
-            Vec::from_iter(positions.iter().flatten().map(|position| self.intervals[*position].domain_index));
-        let candidates = self.intervals.iter().cycle().skip(start + 1).take(self.intervals.len());
+        let used_domains = Vec::from_iter(positions.iter().flatten().map(|position| ring[*position].domain_index));
+        let candidates = ring.iter().cycle().skip(start + 1).take(ring.len());
         let spares =
             candidates.filter(|spare| spare.server_id != holders[index] && !used_domains.contains(&spare.domain_index));
         let stripe = offset / u64::from(layout.stripe_size_bytes);
         spares.take(1 + (stripe % 2) as usize).last().map(|spare| spare.server_id)
-    }
-
-    fn find_interval(&self, server_id: ServerId) -> Option<usize> {
-        self.intervals.iter().position(|interval| interval.server_id == server_id)
     }
 }
 
@@ -239,6 +279,25 @@ mod tests {
         for (load, (_, weight)) in loads.into_iter().zip(servers) {
             let ratio = load / stripe_count as f64 * f64::from(total_weight) / f64::from(weight);
             assert!((0.99..1.01).contains(&ratio), "a server has {ratio} of its share");
+        }
+    }
+
+    /// The figures of `docs/coded-writes.md`.
+    #[test]
+    fn each_server_has_many_partners_and_few_triples_share_an_extent() {
+        for domain_count in [10, 30, 300] {
+            let placement = create_placement(&Vec::from_iter((0..300).map(|index| (index % domain_count, 1)))).0;
+            let select_set = |index: u64| {
+                let holders =
+                    placement.select_holders(&Layout { data_id: DataId(index / 100), ..LAYOUT }, (index % 100) << 16);
+                BTreeSet::from_iter(holders.unwrap())
+            };
+            let sets = BTreeSet::from_iter((0..10_000).map(select_set));
+            assert_eq!(sets.len(), RING_COUNT * 30);
+            for server_id in (0..300).map(ServerId) {
+                let partners = BTreeSet::from_iter(sets.iter().filter(|set| set.contains(&server_id)).flatten());
+                assert!(partners.len() > 50, "{server_id} has {} partners in {domain_count} domains", partners.len());
+            }
         }
     }
 

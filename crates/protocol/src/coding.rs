@@ -333,6 +333,9 @@ pub struct CodedGroupReport {
     /// Bytes of the fragments that those rebuilds will write.
     #[serde(with = "epochfs_types::since_v4")]
     pub rebuild_fragment_bytes: u64,
+    /// Bytes of the descriptors whose files keep their fragments for life.
+    #[serde(with = "epochfs_types::since_v4")]
+    pub permanent_bytes: u64,
 }
 
 /// Sets the fields of [`CodingSettings`] that are `Some`.
@@ -371,6 +374,9 @@ pub struct CodingStatus {
     pub unreported_group_count: u32,
     /// Whether all data that was coded at the operator's last request for conversion has three copies.
     pub is_conversion_complete: bool,
+    /// Sum of [`CodedGroupReport::permanent_bytes`].
+    #[serde(with = "epochfs_types::since_v4")]
+    pub permanent_bytes: u64,
 }
 
 /// Returns, in ascending order, the groups that may have a coded extent with too few usable fragments.

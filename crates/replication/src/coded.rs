@@ -4,6 +4,7 @@
 
 mod assessment;
 mod conversion;
+mod policies;
 mod rebuild;
 mod release;
 mod scan;
@@ -19,6 +20,7 @@ pub use assessment::{Assessment, Conditions, ConversionReason, FragmentHealth};
 use epochfs_instrumentation::{Safeguard, is_safeguard_enabled, record_coverage};
 use epochfs_protocol::coding::{FragmentState, SpaceNeed};
 use epochfs_types::{DataId, Descriptor, Epoch, Incarnation, ServerId, Version, VersionRange};
+pub use policies::FilePolicy;
 pub use rebuild::{RebuildRecord, list_retained_holders};
 pub use release::InventoryAnswer;
 pub use scan::{DueConversion, Scan};
@@ -48,6 +50,7 @@ pub(crate) struct CodedState {
     /// The configuration whose gaps' descriptors are copied.
     copied_epoch: Option<Epoch>,
     extents: BTreeMap<Version, ExtentState>,
+    policies: BTreeMap<DataId, FilePolicy>,
     /// The uptimes of the first and the last conversion that lacked space on a member, since one last succeeded.
     space_failure_times: Option<(Duration, Duration)>,
     /// The holders that lack space, each with the time at which that statement expires.

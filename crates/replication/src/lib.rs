@@ -26,7 +26,7 @@ mod version_set;
 
 pub use activation::TailTransfer;
 pub use coded::{
-    Assessment, CodedIndex, Conditions, ConversionReason, DueConversion, FragmentHealth, InventoryAnswer,
+    Assessment, CodedIndex, Conditions, ConversionReason, DueConversion, FilePolicy, FragmentHealth, InventoryAnswer,
     LiveDescriptors, RebuildRecord, Scan, list_retained_holders,
 };
 pub use commit::{Commit, CommitStep, MemberProgress};

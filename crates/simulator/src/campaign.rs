@@ -91,6 +91,8 @@ pub const SAFEGUARDS: &[Safeguard] = &[
     Safeguard::RebuildPin,
     Safeguard::SpareCheck,
     Safeguard::DrainConversion,
+    Safeguard::CodedPolicy,
+    Safeguard::PolicyConfirmation,
     Safeguard::RestartedHolder,
     Safeguard::ReportEpoch,
     Safeguard::ConversionBeforeNoSpace,

@@ -89,10 +89,12 @@ async fn read_after_two_losses(cluster: &Cluster, workloads: &Workloads) {
     workloads.check_files().await;
 }
 
-/// Converts all coded data, and waits until no fragment is left, not even of a write that was never committed.
+/// Converts all coded data. Unless a policy keeps some, it waits until no fragment is left, not even an uncommitted one.
 async fn convert_all_data(injector: &Injector) {
     injector.operator.request_conversion().await;
-    let is_finished = |status: CodingStatus| status.is_conversion_complete && status.fragment_bytes == 0;
+    let is_finished = |status: CodingStatus| {
+        status.is_conversion_complete && (status.fragment_bytes == 0 || status.permanent_bytes > 0)
+    };
     while !is_finished(injector.cluster.fetch_status().await.coding) {
         sleep(Duration::from_secs(1)).await;
     }

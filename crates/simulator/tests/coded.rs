@@ -74,6 +74,16 @@ fn missing_drain_conversion_is_detected() {
 }
 
 #[test]
+fn ignored_coded_policy_is_detected() {
+    require_failure(Safeguard::CodedPolicy, "data_that_stays_coded", "wrong redundancy");
+}
+
+#[test]
+fn missing_policy_confirmation_is_detected() {
+    require_failure(Safeguard::PolicyConfirmation, "rename_out_of_the_policy_during_a_drain", "without three copies");
+}
+
+#[test]
 fn missing_lost_descriptor_is_detected() {
     require_failure(Safeguard::LostDescriptor, "discard_of_a_superseding_write", "wrong bytes");
 }

@@ -3,13 +3,14 @@
 //! | Role | Modules |
 //! |---|---|
 //! | Holder | `inventory` |
-//! | Primary | `tracker`, `reports`, `release`, `listing`, `conversion`, `conversion_pace`, `conversion_queue`, `rebuild`, `reconstruction` |
+//! | Primary | `tracker`, `reports`, `release`, `listing`, `conversion`, `conversion_pace`, `conversion_queue`, `policies`, `rebuild`, `reconstruction` |
 
 pub mod conversion;
 mod conversion_pace;
 mod conversion_queue;
 pub mod inventory;
 pub mod listing;
+pub mod policies;
 mod rebuild;
 mod reconstruction;
 pub mod release;
@@ -20,6 +21,7 @@ pub mod verification;
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use epochfs_replication::{CodedIndex, Conditions};
@@ -56,6 +58,8 @@ pub struct ScanRequests {
     /// The groups, and whether all groups must be reported.
     pending: Mutex<(BTreeSet<GroupIndex>, bool)>,
     changed: Notify,
+    /// The revision whose policies the scans need. It is 0 unless a policy is known to have been set.
+    policy_revision: AtomicU64,
 }
 
 impl ScanRequests {
@@ -87,6 +91,7 @@ fn get_conditions<'a>(node: &Node, view: &'a View) -> Conditions<'a> {
     Conditions {
         servers: &view.servers,
         coding: view.coding,
+        policy_revision: node.groups.scan_requests.policy_revision.load(Ordering::Relaxed),
         feature_version: view.feature_version,
         repair_delay: view.migration.repair_delay,
         wall_time: get_wall_time(),

@@ -23,6 +23,7 @@ use crate::claims::ClaimTables;
 use crate::coded::conversion::Converter;
 use crate::coded::inventory::InventorySender;
 use crate::coded::listing::DescriptorLister;
+use crate::coded::policies::PolicyFollower;
 use crate::coded::release::handle_submit_inventory;
 use crate::coded::tracker::Tracker;
 use crate::coded::verification::FragmentVerifier;
@@ -87,6 +88,7 @@ impl Server {
         let space = Space::new(&node, WithheldSpace::new(withheld_bytes, metadata_service.clone()));
         let replicator = Replicator::new(&node, &space, sync_latency);
         let end_offsets = EndOffsets::new(&node, &replicator);
+        let policies = PolicyFollower::new(&node, metadata_service.clone());
         let deleter = Deleter::new(&node, &end_offsets, metadata_service);
         let fetcher = Fetcher::new(&node, &deleter, budget_bytes);
         let repairer = Repairer::new(&node, &deleter, &fetcher);
@@ -113,8 +115,15 @@ impl Server {
         let backfill = Backfill::new(&node, &space, &fetcher, &repairer);
         let lister = DescriptorLister::new(&node, &fetcher);
         let fragment_verifier = FragmentVerifier::new(&node, &lister, &transfer_source);
-        let converter =
-            Converter::new(&node, &replicator, &deleter, &fetcher, &transfer_source, &holder, budget_bytes / 2);
+        let converter = Converter::new(
+            &node,
+            &replicator,
+            &deleter,
+            &fetcher,
+            &transfer_source,
+            (&holder, &policies),
+            budget_bytes / 2,
+        );
         let tracker = Tracker::new(&node, &deleter, &fetcher, &converter, &inventories);
         let scrubber = Scrubber::new(&node, &deleter, &repairer);
         let map_updater = MapUpdater::new(&node, &replicator, &end_offsets, &coordinator, &backfill);

@@ -81,8 +81,11 @@ pub fn describe_coded_data(coding: &CodingView) -> String {
         (0, _) => format!("nothing reported; {fragments} of fragments await a commit or their release"),
         _ => format!("{coded} in {fragments} of fragments"),
     };
+    if coding.permanent_bytes > 0 {
+        text += &format!("; {} stays coded by policy", format_bytes(coding.permanent_bytes));
+    }
     if coding.due_bytes > 0 {
-        text += &format!("; {due} is due for three copies");
+        text += &format!("; {due} is due for three copies or other holders");
     }
     if coding.unreported_group_count > 0 {
         text += &format!("; {} groups have no current report", coding.unreported_group_count);

@@ -144,12 +144,19 @@ impl MapState {
         Ok(())
     }
 
-    /// Returns an upper estimate of the coded data on the servers that were active in `previous`, and are no longer.
-    fn estimate_converted_bytes(&self, previous: &MapState) -> u64 {
+    /// Estimates the coded data to convert, and the fragments to move, for the servers that are active only in `previous`.
+    fn estimate_coded_moves(&self, previous: &MapState, coded: &CodedSummary) -> (u64, u64) {
         let is_active =
             |state: &MapState, id| state.map.servers.get(id).is_some_and(|row| row.state == ServerState::Active);
         let server_ids = previous.map.servers.keys().filter(|id| is_active(previous, *id) && !is_active(self, *id));
-        server_ids.map(|server_id| previous.estimate_coded_bytes(*server_id)).fold(0, u64::saturating_add)
+        let (mut convert_bytes, mut fragment_bytes) = (0u64, 0u64);
+        for server_id in server_ids {
+            convert_bytes = convert_bytes.saturating_add(previous.estimate_coded_bytes(*server_id));
+            fragment_bytes =
+                fragment_bytes.saturating_add(previous.server_records[server_id].statistics.coding.fragment_bytes);
+        }
+        let convert_bytes = convert_bytes.min(coded.coded_bytes.saturating_sub(coded.migration_bytes));
+        (convert_bytes - coded.get_permanent_part(convert_bytes), coded.get_permanent_part(fragment_bytes))
     }
 
     fn replace_servers(&mut self, servers: ServerTable, change: &mut Change) {
@@ -248,9 +255,8 @@ impl MapState {
         // The server that receives most finishes last.
         let rate =
             [self.migration_rate_per_server, self.map.migration.max_bytes_per_second].into_iter().flatten().min();
-        let convert_bytes =
-            self.estimate_converted_bytes(previous).min(coded.coded_bytes.saturating_sub(coded.migration_bytes));
-        let copy_bytes = convert_bytes.saturating_mul(REPLICA_COUNT as u64);
+        let (convert_bytes, fragment_bytes) = self.estimate_coded_moves(previous, coded);
+        let copy_bytes = convert_bytes.saturating_mul(REPLICA_COUNT as u64).saturating_add(fragment_bytes);
         let get_move_bytes = |group_count: u32| space.replicated_group_bytes.saturating_mul(group_count.into());
         let max_gain_bytes = get_move_bytes(gains.values().copied().max().unwrap_or(0))
             .saturating_add(copy_bytes / new_counts.len().max(1) as u64);

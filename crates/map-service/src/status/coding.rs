@@ -21,6 +21,7 @@ pub(super) fn create_coding_status(state: &MapState, coded: &CodedSummary) -> Co
         width_limit,
         fragment_bytes: fragment_sizes.fold(0, u64::saturating_add),
         coded_bytes: coded.coded_bytes,
+        permanent_bytes: coded.permanent_bytes,
         due_bytes: coded.due_bytes,
         requested_bytes: coded.requested_bytes,
         degraded_bytes: coded.degraded_bytes,
@@ -122,7 +123,7 @@ fn diagnose_shared_domains(coded: &CodedSummary) -> Option<Diagnosis> {
             "{} groups have coded data with several fragments in one rack.",
             coded.shared_domain_group_count
         ),
-        remedy: "`epochfs migration wait` returns when that data has three copies.".to_owned(),
+        remedy: "`epochfs migration wait` returns when that data is in distinct racks.".to_owned(),
     })
 }
 

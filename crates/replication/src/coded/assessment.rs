@@ -24,6 +24,8 @@ pub struct Conditions<'a> {
     pub coding: CodingSettings,
     /// Rebuilds start at version 4.
     pub feature_version: FeatureVersion,
+    /// The metadata service's last known revision of the policies.
+    pub policy_revision: u64,
     /// Time for which a single silent holder may return before its extents are converted.
     pub repair_delay: Duration,
     /// For comparisons with the times in the map and in descriptors.
@@ -77,6 +79,8 @@ pub struct Assessment {
     pub is_damaged: bool,
     /// Whether the operator has discarded it. Only its readable blocks are then converted.
     pub is_discarded: bool,
+    /// Whether its file has the policy that keeps fragments for life.
+    pub stays_coded: bool,
     /// `None` if it is not due for conversion.
     pub reason: Option<ConversionReason>,
     /// The fragments to rebuild once it is due. Without any, it is converted.
@@ -140,6 +144,7 @@ impl Replica {
         let is_discarded = self.row.discarded_versions.contains(&version)
             || coding.is_discarded(descriptor, |server_id| servers.contains_key(server_id));
 
+        let stays_coded = self.stays_coded(descriptor.data_id);
         let reason = if is_discarded && !blocks_write {
             Some(ConversionReason::Degraded)
         } else if remaining_delay.is_zero() && unusable.len() >= PARITY_COUNT {
@@ -150,9 +155,11 @@ impl Replica {
             Some(ConversionReason::Degraded)
         } else if has_shared_domain
             || holders.iter().any(|holder| holder.state != ServerState::Active)
-            || coding.is_conversion_requested(descriptor)
+            || (coding.is_conversion_requested(descriptor) && !stays_coded)
         {
             Some(ConversionReason::Migration)
+        } else if stays_coded {
+            None
         } else {
             (space_need.is_some() || coding.has_expired(descriptor, wall_time)).then_some(ConversionReason::Idle)
         };
@@ -169,15 +176,13 @@ impl Replica {
             blocks_write,
             is_damaged: false,
             is_discarded,
+            stays_coded,
             reason,
             rebuild_indexes: Vec::new(),
             valid_duration,
         };
         assessment.is_damaged = self.check_damage(version, &assessment);
-        // A holder that may still return is waited for, also if the extent is due for another reason.
-        if remaining_delay.is_zero() || reason.is_none() {
-            assessment.rebuild_indexes = plan_rebuild(descriptor, &assessment, conditions);
-        }
+        assessment.rebuild_indexes = plan_rebuild(descriptor, &assessment, conditions);
         assessment
     }
 

@@ -3,16 +3,16 @@
 //! A rebuild appends a copy of the descriptor with new receipts. Once that record is durable, the old descriptor is no
 //! longer live, and inventories release the fragments that only it has named.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
 use epochfs_instrumentation::{Safeguard, is_safeguard_enabled, record_coverage};
 use epochfs_map::{Server, ServerState, iter_spares};
 use epochfs_protocol::peer::Record;
-use epochfs_types::{Descriptor, ExtentKind, FeatureVersion, PARITY_COUNT, Receipt, ServerId, Version};
+use epochfs_types::{Descriptor, ExtentKind, FeatureVersion, Receipt, ServerId, Version};
 
-use super::{Assessment, CodedIndex, Conditions, ExtentState, FragmentHealth};
+use super::{Assessment, CodedIndex, Conditions, ConversionReason, ExtentState, FragmentHealth};
 use crate::Replica;
 use crate::coded_commit::is_receipt_current;
 
@@ -27,7 +27,7 @@ pub struct RebuildRecord {
     pub ranges: Vec<Range<u64>>,
 }
 
-/// Returns whether a drain has promised three copies of the extents that name `holder`.
+/// Returns whether a drain has promised three copies of the extents that name `holder`, unless they stay coded.
 fn requires_conversion(holder: &Server) -> bool {
     holder.state != ServerState::Active
         && !holder.was_active_at_loss
@@ -40,22 +40,40 @@ pub fn list_retained_holders(descriptor: &Descriptor, replaced_indexes: &[usize]
     receipts.map(|(index, receipt)| (!replaced_indexes.contains(&index)).then_some(receipt.server_id)).collect()
 }
 
-/// Returns the indexes of the fragments to rebuild, or none if only a conversion can restore the extent.
-pub(super) fn plan_rebuild(descriptor: &Descriptor, assessment: &Assessment, conditions: &Conditions) -> Vec<usize> {
-    let Conditions { servers, coding, feature_version, .. } = *conditions;
+/// Returns the indexes of the fragments that a repair replaces.
+fn list_unusable_indexes(assessment: &Assessment) -> Vec<usize> {
     // An inventory usually confirms the fragment of a restarted holder.
     let has_failure = assessment.count_fragments_from(FragmentHealth::Corrupt) > 0;
     let min_health = if has_failure { FragmentHealth::Corrupt } else { FragmentHealth::Unconfirmed };
-    let indexes =
-        Vec::from_iter((0..descriptor.receipts.len()).filter(|index| assessment.fragments[*index] >= min_health));
+    (0..assessment.fragments.len()).filter(|index| assessment.fragments[*index] >= min_health).collect()
+}
+
+/// Returns the indexes of the fragments whose holders are leaving, or share a failure domain with an earlier one.
+fn list_misplaced_indexes(descriptor: &Descriptor, servers: &BTreeMap<ServerId, Server>) -> Vec<usize> {
+    let mut domains = BTreeSet::new();
+    let is_misplaced = |index: &usize| {
+        let holder = servers.get(&descriptor.receipts[*index].server_id);
+        holder.is_none_or(|holder| holder.state != ServerState::Active || !domains.insert(&holder.failure_domain))
+    };
+    (0..descriptor.receipts.len()).filter(is_misplaced).collect()
+}
+
+/// Returns the indexes of the fragments to rebuild or move, or none if the extent must be converted once it is due.
+pub(super) fn plan_rebuild(descriptor: &Descriptor, assessment: &Assessment, conditions: &Conditions) -> Vec<usize> {
+    use ConversionReason::{BlockedWrite, Degraded, Idle, Migration, NoRedundancy};
+    let Conditions { servers, coding, feature_version, .. } = *conditions;
+    let indexes = match assessment.reason {
+        Some(NoRedundancy | Degraded) | None => list_unusable_indexes(assessment),
+        Some(Migration) if assessment.stays_coded => list_misplaced_indexes(descriptor, servers),
+        Some(BlockedWrite | Migration | Idle) => return Vec::new(),
+    };
     let mut holders = indexes.iter().filter_map(|index| servers.get(&descriptor.receipts[*index].server_id));
     if indexes.is_empty()
-        || indexes.len() > PARITY_COUNT
         || feature_version < FeatureVersion::V4
+        || assessment.lacks_fragments()
         || assessment.is_discarded
         || assessment.blocks_write
-        || coding.is_conversion_requested(descriptor)
-        || holders.any(requires_conversion)
+        || (!assessment.stays_coded && (coding.is_conversion_requested(descriptor) || holders.any(requires_conversion)))
     {
         return Vec::new();
     }
@@ -108,7 +126,8 @@ impl Replica {
             let is_usable = is_receipt_current(receipt, servers)
                 && iter_spares(servers, &holder_ids).any(|(spare_id, _)| spare_id == receipt.server_id);
             if (!is_usable && is_safeguard_enabled(Safeguard::SpareCheck))
-                || servers.get(&old_receipt.server_id).is_some_and(requires_conversion)
+                || (servers.get(&old_receipt.server_id).is_some_and(requires_conversion)
+                    && !self.stays_coded(descriptor.data_id))
             {
                 record_coverage("rebuild: holders have changed");
                 return None;

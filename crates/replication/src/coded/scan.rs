@@ -37,6 +37,8 @@ pub struct Scan {
     pub conversions: Vec<DueConversion>,
     /// The restarted holders whose inventories the primary needs.
     pub unconfirmed_holders: BTreeSet<ServerId>,
+    /// The files about whose policies the primary must ask.
+    pub outdated_policies: Vec<DataId>,
     /// The time after which the passage of time alone may change the result.
     pub valid_duration: Duration,
 }
@@ -56,6 +58,7 @@ impl Replica {
         });
         let report = CodedGroupReport { group, epoch, ..Default::default() };
         let mut scan = Scan { report, valid_duration: Duration::MAX, ..Scan::default() };
+        scan.outdated_policies = self.list_outdated_policies(descriptors, conditions.policy_revision);
         let (mut inactive_holders, mut damaged_files) = (BTreeMap::new(), BTreeSet::new());
         let mut needed_holders = BTreeSet::new();
         for &(version, ref descriptor) in descriptors.iter() {
@@ -90,7 +93,9 @@ impl Replica {
             let unusable_count = assessment.count_fragments_from(FragmentHealth::Unconfirmed) as u8;
             report.coded_bytes += bytes;
             report.due_bytes += bytes * u64::from(assessment.reason.is_some());
-            report.requested_bytes += bytes * u64::from(conditions.coding.is_conversion_requested(descriptor));
+            report.requested_bytes +=
+                bytes * u64::from(conditions.coding.is_conversion_requested(descriptor) && !assessment.stays_coded);
+            report.permanent_bytes += bytes * u64::from(assessment.stays_coded);
             report.degraded_bytes += bytes * u64::from(unusable_count > 0);
             report.rebuildable_bytes += bytes * u64::from(rebuilt_bytes > 0);
             report.rebuild_fragment_bytes += rebuilt_bytes;

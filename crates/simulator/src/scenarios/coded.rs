@@ -7,6 +7,7 @@ pub(super) mod conversions;
 pub(super) mod disks;
 pub(super) mod health;
 pub(super) mod overload;
+pub(super) mod policies;
 pub(super) mod reads;
 pub(super) mod rebuilds;
 pub(super) mod replacements;

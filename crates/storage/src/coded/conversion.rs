@@ -16,6 +16,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::conversion_pace::RecordSize;
 use super::conversion_queue::ConversionQueue;
 use super::get_conditions;
+use super::policies::PolicyFollower;
 use super::reconstruction::{DecodedRanges, HolderSource, Interruption};
 use crate::append::{Replication, Replicator};
 use crate::deletion::Deleter;
@@ -45,6 +46,7 @@ pub struct Converter {
     fetcher: Arc<Fetcher>,
     pub(super) transfer_source: Arc<TransferSource>,
     pub(super) holder: Arc<Holder>,
+    pub(super) policies: Arc<PolicyFollower>,
     queue: Mutex<ConversionQueue>,
     max_running_count: usize,
     record_size: RecordSize,
@@ -57,7 +59,7 @@ impl Converter {
         deleter: &Arc<Deleter>,
         fetcher: &Arc<Fetcher>,
         transfer_source: &Arc<TransferSource>,
-        holder: &Arc<Holder>,
+        (holder, policies): (&Arc<Holder>, &Arc<PolicyFollower>),
         budget_bytes: usize,
     ) -> Arc<Self> {
         Arc::new(Self {
@@ -67,6 +69,7 @@ impl Converter {
             fetcher: fetcher.clone(),
             transfer_source: transfer_source.clone(),
             holder: holder.clone(),
+            policies: policies.clone(),
             queue: Mutex::default(),
             record_size: RecordSize::default(),
             // Each has the fragments and the payload in memory.
@@ -120,13 +123,15 @@ impl Converter {
             return self.confirm_damage(job).await;
         }
         if let Some(spares) = self.select_spares(job, &assessment.rebuild_indexes).await {
-            return Box::pin(self.rebuild_fragments(job, spares)).await;
+            return Box::pin(self.rebuild_fragments(job, &assessment, spares)).await;
+        }
+        if assessment.reason == Some(ConversionReason::Migration) && !assessment.rebuild_indexes.is_empty() {
+            // The fragments are intact, and three copies would need even more space.
+            return Err(Interruption::Failed);
         }
         let written_bytes = (REPLICA_COUNT * job.descriptor.ranges.get_payload_bytes()) as u64;
         let purpose = self.wait_for_start(job, written_bytes).await?;
-        if self.assess_job(job)?.rebuild_indexes != assessment.rebuild_indexes {
-            return Err(Interruption::Cancelled);
-        }
+        self.confirm_plan(job, &assessment).await?;
         self.pull_newer_extents(job).await?;
         let (version, descriptor, health) = (job.version, &*job.descriptor, &self.assess_job(job)?.fragments);
         let ranges = self.node.groups.lock(job.group).list_newest_ranges(version, descriptor);
@@ -170,6 +175,19 @@ impl Converter {
         locked.find_live_descriptor(&locked, job.version).ok_or(Interruption::Cancelled)?;
         let view = self.node.follower.get_view().clone();
         Ok(locked.assess_extent(job.version, &job.descriptor, &get_conditions(&self.node, &view)))
+    }
+
+    /// Cancels a job that has waited for its start, unless it is still due, and still does what `planned` says.
+    pub(super) async fn confirm_plan(&self, job: &Job, planned: &Assessment) -> Result<(), Interruption> {
+        // A repair does not wait for the metadata service.
+        if self.assess_job(job)?.reason >= Some(ConversionReason::Migration)
+            && !self.policies.confirm_policy(job.group, job.descriptor.data_id).await
+        {
+            return Err(Interruption::Cancelled);
+        }
+        let current = self.assess_job(job)?;
+        let is_unchanged = current.reason.is_some() && current.rebuild_indexes == planned.rebuild_indexes;
+        if is_unchanged { Ok(()) } else { Err(Interruption::Cancelled) }
     }
 
     pub(super) async fn pull_newer_extents(&self, job: &Job) -> Result<(), Interruption> {

@@ -1,17 +1,17 @@
-//! Stores the missing fragments of a coded extent on spares, and appends a descriptor that names them.
+//! Stores the missing or misplaced fragments of a coded extent on spares, and appends a descriptor that names them.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use epochfs_codec::{EncodedFragment, Geometry, encode_payload};
-use epochfs_data_client::concatenate_chunks;
+use epochfs_data_client::{FragmentSource, concatenate_chunks};
 use epochfs_map::rank_spares;
 use epochfs_protocol::coding::{AdmitFragment, StoreFragment};
 use epochfs_protocol::peer::{FetchPurpose, PeerRefusal};
-use epochfs_replication::{Assignment, RebuildRecord, list_retained_holders};
+use epochfs_replication::{Assessment, Assignment, FragmentHealth, RebuildRecord, list_retained_holders};
 use epochfs_runtime::record_coverage;
-use epochfs_types::{Receipt, ServerId};
-use futures::future::try_join_all;
+use epochfs_types::{Receipt, ServerId, compute_checksums};
+use futures::future::{join_all, try_join_all};
 
 use super::conversion::{Converter, Job};
 use super::get_conditions;
@@ -27,6 +27,31 @@ type Spares = BTreeMap<usize, ServerId>;
 
 fn get_fragment_bytes(job: &Job) -> u64 {
     Geometry::from_descriptor(&job.descriptor).expect("a stored descriptor is well formed").get_fragment_bytes() as u64
+}
+
+/// Returns the fragments with `indexes`, which have `length`. Only those that cannot be copied are decoded.
+async fn fetch_fragments(
+    source: &HolderSource<'_>,
+    indexes: Vec<usize>,
+    length: u64,
+) -> Result<BTreeMap<usize, EncodedFragment>, Interruption> {
+    let copy_fragment = async |index: usize| {
+        let is_usable = source.health[index] == FragmentHealth::Usable;
+        let (data, checksums) = is_usable.then(|| source.read_part(index, 0..length as usize))?.await.ok()?;
+        let is_valid = data.len() as u64 == length && compute_checksums(0, &data) == checksums;
+        is_valid.then(|| (index, EncodedFragment { chunks: vec![data], checksums }))
+    };
+    if let Some(fragments) = join_all(indexes.into_iter().map(copy_fragment)).await.into_iter().collect() {
+        record_coverage("rebuild: fragment copied");
+        return Ok(fragments);
+    }
+    if source.was_busy.load(Ordering::Relaxed) {
+        return Err(Interruption::Cancelled);
+    }
+    // The descriptor has checksums only of the payload, so even a parity fragment is computed from that.
+    let descriptor = source.descriptor;
+    let chunks = source.fetch_chunks(&descriptor.list_ranges()).await?.concat();
+    Ok(encode_payload(&descriptor.ranges, &chunks, descriptor.receipts.len()).into_iter().enumerate().collect())
 }
 
 impl Converter {
@@ -49,9 +74,15 @@ impl Converter {
         (!spares.is_empty()).then_some(spares)
     }
 
-    pub(super) async fn rebuild_fragments(&self, job: &Job, spares: Spares) -> Result<(), Interruption> {
+    pub(super) async fn rebuild_fragments(
+        &self,
+        job: &Job,
+        planned: &Assessment,
+        spares: Spares,
+    ) -> Result<(), Interruption> {
         let written_bytes = spares.len() as u64 * get_fragment_bytes(job);
         let purpose = self.wait_for_start(job, written_bytes).await?;
+        self.confirm_plan(job, planned).await?;
         self.pull_newer_extents(job).await?;
         let receipts = tokio::select! {
             biased;
@@ -77,13 +108,12 @@ impl Converter {
         let (version, descriptor, health) = (job.version, &*job.descriptor, &self.assess_job(job)?.fragments);
         let (node, transfer_source, was_busy) = (&*self.node, &*self.transfer_source, AtomicBool::new(false));
         let source = HolderSource { node, transfer_source, version, descriptor, health, purpose, was_busy };
-        // The descriptor has checksums only of the payload, so even a parity fragment is computed from that.
-        let chunks = source.fetch_chunks(&descriptor.list_ranges()).await?.concat();
-        let fragments = &encode_payload(&descriptor.ranges, &chunks, descriptor.receipts.len());
+        let fragments =
+            &fetch_fragments(&source, Vec::from_iter(spares.keys().copied()), get_fragment_bytes(job)).await?;
         let locked = node.groups.lock_in_phase(job.group, job.phase).ok_or(Interruption::Cancelled);
         locked?.pin_fragments(version, spares.clone());
         let stores = spares.into_iter().map(|(index, spare_id)| async move {
-            let receipt = self.store_fragment(job, (index, &fragments[index]), spare_id, purpose).await;
+            let receipt = self.store_fragment(job, (index, &fragments[&index]), spare_id, purpose).await;
             receipt.map(|receipt| (index, receipt)).map_err(|_| Interruption::Failed)
         });
         Ok(BTreeMap::from_iter(try_join_all(stores).await?))

@@ -18,6 +18,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::conversion::Converter;
 use super::get_conditions;
 use super::inventory::InventorySender;
+use super::policies::PolicyFollower;
 use super::reports::ReportSender;
 use crate::deletion::Deleter;
 use crate::group::LockedGroup;
@@ -62,7 +63,12 @@ impl ScannedGroup {
     /// Scans only the descriptors since the last scan, so that a checkpoint does not cause scans of all older data.
     ///
     /// Returns whether there were any, or `None` if one of them is due or degraded, or an older one is gone.
-    fn add_new_descriptors(&mut self, locked: &mut LockedGroup, conditions: &Conditions) -> Option<bool> {
+    fn add_new_descriptors(
+        &mut self,
+        locked: &mut LockedGroup,
+        conditions: &Conditions,
+        policies: &PolicyFollower,
+    ) -> Option<bool> {
         let (fingerprint, (after, old_count)) = (get_fingerprint(locked), self.fingerprint);
         if fingerprint == self.fingerprint {
             return Some(false);
@@ -76,10 +82,12 @@ impl ScannedGroup {
         if scan.report.due_bytes + scan.report.degraded_bytes > 0 {
             return None;
         }
+        policies.request_policies(self.report.group, scan.outdated_policies);
         self.fingerprint = fingerprint;
         self.expiry = self.expiry.min(Instant::now() + scan.valid_duration.min(MAX_SCAN_AGE));
         self.descriptors.extend_from_slice(&descriptors);
         self.report.coded_bytes += scan.report.coded_bytes;
+        self.report.permanent_bytes += scan.report.permanent_bytes;
         Some(!descriptors.is_empty())
     }
 }
@@ -135,6 +143,7 @@ impl Tracker {
     pub async fn track_groups(mut self, request_interval: Duration) {
         let node = self.node.clone();
         let _reports = spawn_owned(self.reports.clone().send_reports());
+        let _policies = spawn_owned(self.converter.policies.clone().poll_policies());
         let (mut reported_view, mut report_time, mut request_time) = (View::default(), Instant::now(), Instant::now());
         loop {
             let (start_time, view) = (Instant::now(), node.follower.get_view().clone());
@@ -181,7 +190,8 @@ impl Tracker {
         if let Some(scanned) = self.scanned_groups.get_mut(&group).filter(|_| !must_scan && locked.is_ready())
             && Instant::now() < scanned.expiry
             && (has_same_conditions(&scanned.view, &view) || !is_safeguard_enabled(Safeguard::ReportEpoch))
-            && let Some(has_grown) = scanned.add_new_descriptors(&mut locked, &get_conditions(&node, &view))
+            && let Some(has_grown) =
+                scanned.add_new_descriptors(&mut locked, &get_conditions(&node, &view), &self.converter.policies)
         {
             return (must_report || has_grown)
                 .then(|| CodedGroupReport { epoch: view.epoch, ..scanned.report.clone() });
@@ -199,6 +209,7 @@ impl Tracker {
         drop(locked);
         self.set_pull_phase(group, None);
         self.converter.set_due_conversions(group, scan.conversions);
+        self.converter.policies.request_policies(group, scan.outdated_policies);
         if let Some(previous) = previous {
             self.collect_releasable_groups(&previous.descriptors, &descriptors);
         }
