@@ -270,8 +270,10 @@ pub enum FetchPurpose {
     /// Repair that moves one byte for each `share_divisor` bytes of the receiver's clients, and uses its idle time. It
     /// needs feature version 4.
     SharedBackfill {
-        /// At least 1.
+        /// It applies while the clients write, and is at least 1.
         share_divisor: u64,
+        /// It applies while they only read.
+        read_share_divisor: u64,
     },
 }
 

@@ -35,6 +35,8 @@ pub const POLL_INTERVAL: Duration = Duration::from_millis(25);
 const SCHEDULE_FRACTIONS: (f64, f64) = (0.1, 0.8);
 /// Limit on the client bytes whose share backfill can claim later.
 const MAX_CREDIT_BYTES: i64 = 8 << 20;
+/// A job's restart reads from the holders of a failed server's extents. Their repair would read as much again.
+const READ_SHARE_DIVISOR: u64 = 16;
 
 /// Why a group needs backfill. Lower values go first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -119,6 +121,16 @@ impl State {
 
     fn admit_fetch(&mut self, fetch: &Fetch, settings: &MigrationSettings, now: Instant) -> Admission {
         self.admit_bytes(fetch.bytes, self.get_share_divisor(fetch, settings, now), now)
+    }
+
+    fn admit_peer_bytes(&mut self, bytes: u64, purpose: FetchPurpose, now: Instant) -> Admission {
+        let share_divisor = match purpose {
+            FetchPurpose::Foreground | FetchPurpose::UrgentBackfill => Some(0),
+            FetchPurpose::PacedBackfill => None,
+            FetchPurpose::SharedBackfill { share_divisor, .. } if self.is_busy(now) => Some(share_divisor),
+            FetchPurpose::SharedBackfill { read_share_divisor, .. } => Some(read_share_divisor),
+        };
+        self.admit_bytes(bytes, share_divisor.map(|divisor| divisor.min(MAX_CREDIT_BYTES as u64)), now)
     }
 
     fn admit_bytes(&mut self, bytes: u64, share_divisor: Option<u64>, now: Instant) -> Admission {
@@ -265,6 +277,12 @@ impl Pacer {
         self.state.lock().get_share_divisor(fetch, settings, Instant::now())
     }
 
+    /// Returns the divisor of a repair's share while a holder's clients only read, unless the repair is behind its schedule.
+    pub fn get_read_share_divisor(&self, fetch: &Fetch, settings: &MigrationSettings) -> Option<u64> {
+        let is_late = self.state.lock().is_behind_schedule(fetch, settings.deadline, Instant::now());
+        (!is_late).then_some(READ_SHARE_DIVISOR)
+    }
+
     /// Returns whether clients write to this server, or a backfill is running on any server.
     ///
     /// A drain needs that backfill anyway, and coded data that is deleted meanwhile needs no conversion.
@@ -330,13 +348,8 @@ impl Pacer {
 
     /// Waits until this server may use its disk for `bytes` of another server's work. `None` if that is not paced.
     pub async fn wait_for_peer_permit(&self, bytes: u64, purpose: FetchPurpose) -> Option<DiskPermit<'_>> {
-        let share_divisor = match purpose {
-            FetchPurpose::Foreground | FetchPurpose::UrgentBackfill => return None,
-            FetchPurpose::PacedBackfill => None,
-            FetchPurpose::SharedBackfill { share_divisor } => Some(share_divisor.min(MAX_CREDIT_BYTES as u64)),
-        };
         loop {
-            let admission = self.state.lock().admit_bytes(bytes, share_divisor, Instant::now());
+            let admission = self.state.lock().admit_peer_bytes(bytes, purpose, Instant::now());
             match admission {
                 Admission::Compete => return None,
                 Admission::UseIdleCapacity => {
@@ -395,6 +408,19 @@ mod tests {
         assert!(pacer.request_write_permit(&MIGRATION, &settings).await.is_none());
         sleep(BUSY_INTERVAL).await;
         assert!(pacer.request_write_permit(&MIGRATION, &settings).await.is_some());
+    }
+
+    #[test]
+    fn holder_gives_a_repair_its_own_share_of_writes_and_a_smaller_one_of_reads() {
+        let purpose = FetchPurpose::SharedBackfill { share_divisor: 2, read_share_divisor: 10 };
+        let counts = [BUSY_WRITE_BYTES, 0].map(|write_bytes| {
+            let (pacer, now) = (Pacer::new(1000), Instant::now());
+            let _write = pacer.start_client_write(write_bytes);
+            let state = &mut *pacer.state.lock();
+            state.credit_bytes = 2000;
+            (0..100).filter(|_| state.admit_peer_bytes(100, purpose, now) == Admission::Compete).count()
+        });
+        assert_eq!(counts, [10, 2]);
     }
 
     #[test]

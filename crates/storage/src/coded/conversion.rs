@@ -251,7 +251,9 @@ impl Converter {
         match self.node.pacer.get_share_divisor(fetch, settings) {
             None => FetchPurpose::PacedBackfill,
             Some(share_divisor @ 1..) if self.node.follower.get_view().feature_version >= FeatureVersion::V4 => {
-                FetchPurpose::SharedBackfill { share_divisor }
+                let read_share_divisor =
+                    self.node.pacer.get_read_share_divisor(fetch, settings).unwrap_or(share_divisor);
+                FetchPurpose::SharedBackfill { share_divisor, read_share_divisor }
             }
             Some(_) => FetchPurpose::UrgentBackfill,
         }
