@@ -17,6 +17,7 @@ mod migration;
 mod mount;
 pub mod mount_helper;
 mod planned_stops;
+mod policy;
 mod remove_tree;
 mod serve;
 mod server;
@@ -50,6 +51,9 @@ pub enum Command {
     Mount(mount::MountArguments),
     /// Remove a directory with everything in it at once; the service then frees its space
     RemoveTree(remove_tree::RemoveTreeArguments),
+    /// Set and show the policies that directories pass on to everything below them
+    #[command(subcommand)]
+    Policy(policy::PolicyCommand),
     /// Show whether the data is safe, what is moving, and what needs attention
     Status(status::StatusArguments),
     /// Add, drain and remove storage servers
@@ -108,6 +112,7 @@ impl Command {
             Self::Serve(arguments) => serve::run_node(global, arguments),
             Self::Mount(arguments) => mount::run_mount(global, arguments),
             Self::RemoveTree(arguments) => remove_tree::remove_tree(global, arguments),
+            Self::Policy(command) => command.run(global),
             Self::Demo(arguments) => run_tool(demo::run_demo(global, arguments)),
             Self::Local(command) => run_tool(command.run(global)),
             Self::Cluster(command) => run_tool(command.run(global)),

@@ -1,0 +1,90 @@
+//! `epochfs policy`.
+
+use std::io::ErrorKind;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail, ensure};
+use epochfs_client::metadata::{EffectivePolicy, Policy, PolicySource, Redundancy};
+use epochfs_fuse::commands::{Command, CommandError, Query, send_command, send_query};
+
+use crate::arguments::GlobalArguments;
+use crate::output::{escape_text, print_message};
+
+const CODED_TRADE_OFFS: &str = "\
+Coded writes below this directory keep their fragments for life: about 1.25 bytes per byte instead of 3.
+They still survive the loss of any two servers. You give up:
+  - A drain ends with moved fragments, not with three copies.
+  - After a failure, a read or a repair decodes up to eight fragments instead of reading one copy.
+  - Three losses among up to ten servers destroy an extent, instead of the loss of three particular ones.
+Data that already has three copies keeps them, and so does a file with a name outside this policy.";
+
+#[derive(clap::Subcommand)]
+pub enum PolicyCommand {
+    /// Change the policy of a directory and of everything below it that has no own setting. Only root may
+    Set {
+        /// A directory in a mount
+        directory: PathBuf,
+        /// How the data of large writes is kept
+        #[arg(long)]
+        redundancy: RedundancyArgument,
+    },
+    /// Show the policy that applies to a file or a directory
+    Show {
+        /// A path in a mount
+        path: PathBuf,
+    },
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+pub enum RedundancyArgument {
+    /// It is converted to three copies when it is old, or when its servers are drained. This is the default
+    Copies,
+    /// It keeps its data and parity fragments for life
+    Coded,
+}
+
+impl PolicyCommand {
+    pub fn run(self, global: &GlobalArguments) -> Result<()> {
+        let (Self::Set { directory: path, .. } | Self::Show { path }) = &self;
+        let describe_error = |verb| format!("cannot {verb} the policy of {}", escape_text(&path.to_string_lossy()));
+        if let Self::Set { redundancy, .. } = self {
+            set_redundancy(path, redundancy).with_context(|| describe_error("set"))?;
+        }
+        global.print_result(&get_policy(path).with_context(|| describe_error("show"))?, format_policy)
+    }
+}
+
+fn get_policy(path: &Path) -> Result<EffectivePolicy> {
+    Ok(send_query(&path.canonicalize()?, Query::GetPolicy)?)
+}
+
+fn set_redundancy(path: &Path, argument: RedundancyArgument) -> Result<()> {
+    get_policy(path)?;
+    ensure!(path.is_dir(), "it is not a directory; a file has the policy of its directories");
+    let redundancy = match argument {
+        RedundancyArgument::Copies => Redundancy::Copies,
+        RedundancyArgument::Coded => Redundancy::Coded,
+    };
+    match send_command(path, &Command::SetPolicy(Policy { redundancy: Some(redundancy) })) {
+        Err(CommandError::Failed(error)) if error.kind() == ErrorKind::PermissionDenied => {
+            bail!("only root may set the redundancy")
+        }
+        result => result?,
+    }
+    if redundancy == Redundancy::Coded {
+        print_message(CODED_TRADE_OFFS);
+    }
+    Ok(())
+}
+
+fn format_policy(policy: &EffectivePolicy) -> String {
+    let redundancy = if policy.redundancy == Redundancy::Coded { "coded" } else { "copies" };
+    let source = match policy.redundancy_source {
+        PolicySource::Default => "the default",
+        PolicySource::Own => "set on this directory",
+        PolicySource::Inherited => "inherited",
+        PolicySource::MixedNames => "not all of the file's names are under the policy `coded`",
+        PolicySource::Unrecorded => "the file is older than `upgrade finish`, or has names in over 64 directories",
+    };
+    format!("redundancy: {redundancy} ({source})")
+}
