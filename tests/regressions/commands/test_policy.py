@@ -4,8 +4,9 @@ import os
 
 import pytest
 from harness.access import use_identity
-from harness.cluster import get_json, get_mount_path, run_epochfs, start_cluster
+from harness.cluster import get_json, get_mount_path, get_status, run_epochfs, start_cluster, stop_nodes
 from harness.environment import STATE_DIRECTORY
+from harness.processes import wait_until
 
 
 def get_policy(name):
@@ -33,6 +34,30 @@ def test_policy_follows_names():
     assert get_policy("inner/file") == ("copies", "default")
     assert "not a directory" in set_redundancy(get_mount_path(0, "inner/file"), "coded").stderr
     assert "not in an epochfs mount" in set_redundancy(STATE_DIRECTORY, "coded").stderr
+
+
+def test_coded_data_is_moved_and_rebuilt_by_the_fragment():
+    start_cluster("--servers", 12, "--mounts", 2, "--groups", 16)
+    data = os.urandom(32 << 20)
+    get_mount_path(0, "archive").mkdir()
+    set_redundancy(get_mount_path(0, "archive"), "coded").check_returncode()
+    get_mount_path(0, "archive/file").write_bytes(data)
+
+    def is_all_permanent():
+        coding = get_status()["coding"]
+        return coding["permanent_bytes"] == coding["coded_bytes"] == get_json("verify")["coded_bytes"] > 0
+
+    wait_until(is_all_permanent, 60, "the reports of the policy")
+    coded_bytes = get_status()["coding"]["coded_bytes"]
+    run_epochfs("coding", "set", "--replicate-after", "1s")
+    run_epochfs("server", "drain", "storage-0", "--wait")
+    stop_nodes(["storage-0", "storage-1"])
+    removal = ("server", "remove", "--lost", "storage-1")
+    wait_until(lambda: run_epochfs(*removal, check=False).returncode == 0, 60, "the removal")
+    run_epochfs("migration", "wait")
+    assert get_json("verify")["coded_bytes"] == coded_bytes
+    stop_nodes(["storage-2", "storage-3"])
+    assert get_mount_path(1, "archive/file").read_bytes() == data
 
 
 def test_owner_may_not_set_a_policy():

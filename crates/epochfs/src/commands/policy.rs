@@ -16,7 +16,8 @@ They still survive the loss of any two servers. You give up:
   - A drain ends with moved fragments, not with three copies.
   - After a failure, a read or a repair decodes up to eight fragments instead of reading one copy.
   - Three losses among up to ten servers destroy an extent, instead of the loss of three particular ones.
-Data that already has three copies keeps them, and so does a file with a name outside this policy.";
+Data that already has three copies keeps them, and so does a file with a name outside this policy.
+Data still gets three copies if no rack is free for a fragment, or if a write needs its space in a pool that reserves copies.";
 
 #[derive(clap::Subcommand)]
 pub enum PolicyCommand {
