@@ -253,6 +253,7 @@ impl DirectoryCache {
             (Operation::Create { entry, .. } | Operation::Link { entry, .. }, Ok(Outcome::Attributes(attributes))) => {
                 self.change_entry(entry, Some(attributes.inode_id), None);
             }
+            (Operation::Unlink(entry, _), Ok(Outcome::Unlinked(time))) => self.change_entry(entry, None, Some(*time)),
             (Operation::Unlink(entry, _) | Operation::RemoveDirectory(entry, ..), Ok(_)) => {
                 self.change_entry(entry, None, None);
             }

@@ -103,3 +103,13 @@ fn own_removal_suspends_the_directory_and_outdates_earlier_grants() {
     cache.apply_grant(start, build_grant(1));
     assert_eq!((find_file(&cache, NOW), cache.find_attributes(DIRECTORY, NOW)), (Some(None), None));
 }
+
+#[test]
+fn own_removal_with_its_time_keeps_the_attributes_of_the_directory() {
+    let (mut cache, time) = (create_cache(1), Timestamp(5));
+    cache.begin_mutation(&[DIRECTORY]);
+    let operation = Operation::Unlink(EntryName { parent_id: DIRECTORY, name: b"file".to_vec() }, None);
+    cache.finish_mutation(&[DIRECTORY], &operation, &Ok(Outcome::Unlinked(time)));
+    let directory = cache.find_attributes(DIRECTORY, NOW).unwrap();
+    assert_eq!((directory.size, directory.modification_time, directory.change_time), (0, time, time));
+}

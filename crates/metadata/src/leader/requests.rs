@@ -132,7 +132,9 @@ impl Leader {
                     result => result.map(Outcome::Attributes),
                 }
             }
-            Outcome::Done | Outcome::Lock(_) | Outcome::Lease(_) | Outcome::ReservedIds(_) => Ok(outcome),
+            Outcome::Done | Outcome::Lock(_) | Outcome::Lease(_) | Outcome::ReservedIds(_) | Outcome::Unlinked(_) => {
+                Ok(outcome)
+            }
         }
     }
 

@@ -6,7 +6,7 @@ use epochfs_protocol::metadata::{
     EXTENDED_SLOT_COUNT, MAX_EXTENDED_ATTRIBUTE_BYTES, MAX_LINK_TARGET_BYTES, MAX_NAME_BYTES, MAX_STORED_RANGE_COUNT,
     MAX_USER_LIST_LENGTH, MetadataError, Mutate, NewNode, Operation, Outcome, User,
 };
-use epochfs_types::{MAX_FILE_SIZE_BYTES, RequestId, SessionId};
+use epochfs_types::{FeatureVersion, MAX_FILE_SIZE_BYTES, RequestId, SessionId};
 
 use super::keys::RowKind;
 use super::{Applied, EndOffset, State, StateResult, split_failure};
@@ -111,7 +111,9 @@ impl State {
             Outcome::Demanded(result) => {
                 result.grant.is_some() && !self.get_status(result.attributes.inode_id).needs_repair()
             }
-            Outcome::Done | Outcome::Lock(_) | Outcome::Lease(_) | Outcome::ReservedIds(_) => true,
+            Outcome::Done | Outcome::Lock(_) | Outcome::Lease(_) | Outcome::ReservedIds(_) | Outcome::Unlinked(_) => {
+                true
+            }
         }
     }
 
@@ -162,7 +164,11 @@ impl State {
             Operation::Allocate(request) => finish(self.allocate_range(session_id, &request)),
             Operation::Deallocate { inode_id, range } => finish(self.deallocate_range(session_id, inode_id, range)),
             Operation::Link { inode_id, entry } => self.link(inode_id, &entry).map(Outcome::Attributes),
-            Operation::Unlink(entry, user) => finish(self.remove_entry(&entry, false, user.as_ref())),
+            Operation::Unlink(entry, user) => {
+                self.remove_entry(&entry, false, user.as_ref())?;
+                let has_time = self.get_feature_version() >= FeatureVersion::V4;
+                Ok(if has_time { Outcome::Unlinked(self.now) } else { Outcome::Done })
+            }
             Operation::RemoveDirectory(entry, user, removed_id) => {
                 self.check_unmoved(removed_id, &entry)?;
                 finish(self.remove_entry(&entry, true, user.as_ref()))

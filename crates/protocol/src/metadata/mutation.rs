@@ -196,7 +196,8 @@ pub enum Operation {
         /// The new entry.
         entry: EntryName,
     },
-    /// Removes an entry that is not a directory. The sticky bit applies if there is a user.
+    /// Removes an entry that is not a directory. The sticky bit applies if there is a user. Returns `Unlinked` from feature
+    /// version 4.
     Unlink(EntryName, Option<User>),
     /// Removes an empty directory. The sticky bit applies if there is a user. The ID is like `replaced_id` of `Rename`.
     RemoveDirectory(EntryName, Option<User>, #[serde(with = "epochfs_types::since_v3")] Option<InodeId>),
@@ -320,6 +321,8 @@ pub enum Outcome {
     ReservedIds(InodeId),
     /// The lease that the session has now.
     Demanded(DemandResult),
+    /// The directory's new modification time and change time.
+    Unlinked(Timestamp),
 }
 
 /// A handle and its lease.
