@@ -13,6 +13,7 @@ SUITES = {
     "faults": [*FAULT_TEST, "--servers", "12"],
     "faults-kill": [*FAULT_TEST, "--faults", "kill-everything,kill-servers", "--rounds", "2"],
     "faults-leader-links": [*FAULT_TEST, "--faults", "cut-leader-links"],
+    "faults-disks": [*FAULT_TEST, "--servers", "12", "--faults", "lose-one-disk", "--rounds", "2"],
     "posix": ["tests/posix/run", "--quick"],
     "applications": ["tests/applications/run", "--quick"],
     "browser": ["tests/browser/run"],

@@ -179,7 +179,7 @@ impl Cluster {
         self.run_admin_with(&Vec::from_iter(arguments.split(' ').map(OsStr::new)))
     }
 
-    fn run_admin_with(&self, arguments: &[&OsStr]) -> Result<String> {
+    pub fn run_admin_with(&self, arguments: &[&OsStr]) -> Result<String> {
         let mut command = Network::create_command(0, "timeout");
         command.arg(PROGRESS_TIMEOUT.as_secs().to_string()).arg(&self.binary).args(arguments);
         run_command(command.env("EPOCHFS_CONFIG", self.directory.join("config/admin.toml")))

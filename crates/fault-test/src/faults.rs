@@ -37,6 +37,8 @@ pub enum Fault {
     ReplaceServer,
     /// Restarts a storage server with a copy of its disk from before other restarts
     RestoreOldDisk,
+    /// Adds a disk to a server, restarts it with that disk empty, replaces the disk, and drains it
+    LoseOneDisk,
     /// Pauses a client for 30 s, and resumes it when the only server that it reaches has the same old map
     PauseClientWithFormerOwner,
     /// Kills two storage servers during the conversion of all coded data, which must then finish
@@ -88,6 +90,7 @@ impl FaultInjector<'_> {
             Fault::CutLeaderLinks => self.cut_leader_links(),
             Fault::ReplaceServer => self.replace_server(),
             Fault::RestoreOldDisk => self.restore_old_disk(),
+            Fault::LoseOneDisk => self.lose_one_disk(),
             Fault::PauseClientWithFormerOwner => self.pause_client_with_former_owner(),
             Fault::InterruptConversion => {
                 self.cluster.run_admin("coding convert")?;
@@ -179,6 +182,25 @@ impl FaultInjector<'_> {
         self.cluster.destroy_disk(&server)?;
         fs::rename(copy_directory, directory)?;
         self.cluster.start_nodes(&[server])
+    }
+
+    fn lose_one_disk(&mut self) -> Result<()> {
+        let [server] = self.choose_nodes("storage");
+        let directory = self.cluster.get_directory(&server).with_extension("second");
+        let change_disk = |cluster: &Cluster, change: &str, options: &[&str]| {
+            let mut arguments = vec!["disk".as_ref(), change.as_ref(), server.as_ref(), directory.as_os_str()];
+            arguments.extend(options.iter().map(std::ffi::OsStr::new));
+            retry_until_success(|| cluster.run_admin_with(&arguments)).map(drop)
+        };
+        change_disk(self.cluster, "add", &[])?;
+        self.wait_random_time();
+        self.cluster.kill_nodes(from_ref(&server))?;
+        fs::remove_dir_all(&directory)?;
+        self.cluster.start_nodes(from_ref(&server))?;
+        self.wait_random_time();
+        change_disk(self.cluster, "replace", &[])?;
+        self.wait_random_time();
+        change_disk(self.cluster, "drain", &["--wait"])
     }
 
     fn pause_client_with_former_owner(&mut self) -> Result<()> {
