@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use epochfs_protocol::admin::{DiagnosisKind, SetMaintenance};
 use epochfs_protocol::disks::{DiskChange, DiskReport, DiskState};
-use epochfs_runtime::{Disk, DiskFaults};
+use epochfs_runtime::{Disk, DiskFaults, MemoryDisk};
 use futures::future::{join, join_all};
 use memchr::memmem;
 use tokio::time::{Instant, sleep};
@@ -19,6 +19,7 @@ use crate::scenarios::WARM_UP_TIME;
 use crate::scenarios::stores::{remove_file, require_progress, use_large_pool};
 use crate::settings::Settings;
 use crate::workloads::ActorCounts;
+use crate::workloads::markers::MARKER_PREFIX;
 
 const READ_ONLY: DiskFaults = DiskFaults { fail_reads: false, fail_writes: true, fail_syncs: true };
 const DEAD: DiskFaults = DiskFaults { fail_reads: true, ..READ_ONLY };
@@ -149,6 +150,10 @@ pub(in crate::scenarios) async fn drained_and_added_disks(injector: Arc<Injector
     remove_file(cluster, FILE_PATH).await;
 }
 
+fn has_bytes(disk: &MemoryDisk, bytes: &[u8]) -> bool {
+    disk.has_durable_content(|content| memmem::find(content, bytes).is_some())
+}
+
 /// One disk dies in each of a group's three members. Only the data that had all three copies on those disks is lost.
 pub(in crate::scenarios) async fn dead_disks_in_three_servers(injector: Arc<Injector>) {
     const CHUNK_BYTES: usize = 16 << 10;
@@ -159,11 +164,13 @@ pub(in crate::scenarios) async fn dead_disks_in_three_servers(injector: Arc<Inje
     for (chunk, offset) in list_chunks() {
         save_range(cluster, FILE_PATH, offset, chunk).await;
     }
-    let (nodes, indexes) = (cluster.draw_servers::<3>(), [(); 3].map(|()| cluster.world.draw_value(0..4)));
+    let (nodes, mut indexes) = (cluster.draw_servers::<3>(), [(); 3].map(|()| cluster.world.draw_value(0..4)));
+    // The two markers, which the end of the run reads, must keep a copy.
+    while has_bytes(&nodes[0].machine.get_disks()[indexes[0]], &MARKER_PREFIX) {
+        indexes[0] = cluster.world.draw_value(0..4);
+    }
     let disks = Vec::from_iter(nodes.iter().zip(indexes).map(|(node, index)| node.machine.get_disks()[index].clone()));
-    let is_lost = |chunk: &[u8]| {
-        disks.iter().all(|disk| disk.has_durable_content(|content| memmem::find(content, &chunk[..64]).is_some()))
-    };
+    let is_lost = |chunk: &[u8]| disks.iter().all(|disk| has_bytes(disk, &chunk[..64]));
     let intact_chunks = Vec::from_iter(list_chunks().filter(|(chunk, _)| !is_lost(chunk)));
     cluster.record_damage(3);
     disks.iter().for_each(|disk| disk.set_faults(DEAD));
