@@ -19,6 +19,7 @@ mod failure;
 mod fragment;
 mod fragment_access;
 mod frame;
+mod gathering;
 mod group;
 mod index;
 mod journal;

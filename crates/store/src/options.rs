@@ -99,7 +99,7 @@ pub(crate) struct Geometry {
     pub writer_count: usize,
     use_direct_io: bool,
     /// Whether all directories are on tmpfs.
-    is_in_memory: bool,
+    pub is_in_memory: bool,
     pub compaction_delay: Duration,
     pub hang_timeout: Duration,
 }

@@ -22,6 +22,7 @@ use crate::StoreError;
 use crate::directory::Directory;
 use crate::error::sync_directory;
 use crate::frame::TARGET_BODY_BYTES;
+use crate::gathering::{has_full_batch, wait_for_payloads};
 use crate::journal::encode_frame;
 use crate::log::{DirtySegment, Log, Stream};
 use crate::options::MAX_INLINE_BYTES;
@@ -72,22 +73,25 @@ pub(crate) async fn retry_while_full<T, F: Future<Output = Result<T, StoreError>
 
 pub(crate) async fn write_payloads(log: Arc<Log>, lane_index: usize) -> Result<Infallible, StoreError> {
     let directory = &log.files.directories[log.state.lock().allocator.get_directory_index(lane_index)];
+    let mut write_time = None;
     loop {
+        wait_for_payloads(&log, lane_index, write_time).await;
+        write_time = Some(Instant::now());
         let (queued_bytes, file_key) = {
             let lane = &log.state.lock().allocator.lanes[lane_index];
             (lane.queued_bytes, lane.queue.front().map(|(_, segment)| (segment.id, lane.mode)))
         };
-        let Some((segment_id, mode)) = file_key else {
-            log.get_lane_signal(lane_index).notified().await;
-            continue;
-        };
+        let Some((segment_id, mode)) = file_key else { continue };
         // Opening a file can wait for a descriptor, also on tmpfs.
         let length = if log.files.find_open_file(segment_id, mode).is_some() { queued_bytes } else { u64::MAX };
         let write_batches = || {
             let writer_log = log.clone();
             log.run_sized_write(directory, (OperationKind::Write, length), move |_, operation| {
-                // A thread that was woken for a long write keeps going until the lane is empty.
-                while write_batch(&writer_log, lane_index)? && queued_bytes > MAX_INLINE_BYTES {
+                // A thread that was woken for a long write keeps going while the lane has enough.
+                while write_batch(&writer_log, lane_index)?
+                    && queued_bytes > MAX_INLINE_BYTES
+                    && has_full_batch(&writer_log, lane_index)
+                {
                     operation.record_progress();
                 }
                 Ok(())
