@@ -36,6 +36,10 @@ Only the server knows why a request waits, so it says so, in the body of its kee
 | Reports and grants alone | 2,000 | 3.2 s, 1.19 times | 3,465 |
 | The same; the first checkpoint | 6,000 | 64 s, 6% coded | 487,707 |
 | A handshake counts as a queue, and a closed one is repeated | 6,000 | First 14.4 s, second 12.9 s, all coded | 99,211; 42,827 |
+| A long queue excuses the next late report, small payloads have their own budget, and `SO_RCVLOWAT`; two runs | 6,000 | First 11.9 and 13.0 s, second 10.5 and 10.4 s | 81,124 and 87,650; 21,074 and 21,560 |
+
+The longest stall of a small write fell from 8.0 s to 0.8 and 1.0 s in that step. The first checkpoint needs 60,000 of its connections.
+The machine's limit of 20,000 descriptors per process made the servers close idle connections, which later calls opened again.
 
 ## Wrong guesses
 
