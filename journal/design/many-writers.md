@@ -26,11 +26,18 @@ safer one for servers with a long latency. A file's first request has no turn, w
 A priority for continuing writers in the buffer's queue was rejected on paper: with 8 KiB writes, all 128 still start a request
 before one completes. Shared files take no turns, because a waiting write holds the kernel's inode lock.
 
-## One pass for parity and checksums
+## One pass for parity and checksums: slower
 
-The client computed a write's checksums, and then read the same 4 MiB again for the parity. It now computes both per column of 64 KiB.
-An unaligned write still needs a second pass for the blocks of the file, instead of a third. The checksums were 5.6% of the mount's
-samples, which bounds the gain; it was not measured alone.
+The client computes a write's checksums, and then reads the same 4 MiB again for the parity. Commit `ba2d1aae` computed both per column
+of 64 KiB. I had taken the gain for granted, and measured it alone only after a whole checkpoint had become slower. It was then removed.
+
+| CPU s/GiB at 8+2, on one thread, from memory; two runs | Two passes | One pass |
+|---|---|---|
+| Aligned chunks of 1 MiB | 0.126, 0.127 | 0.171, 0.232 |
+| The same at an unaligned offset | 0.147, 0.152 | 0.205, 0.226 |
+| Chunks of 47,008 bytes | 0.152, 0.141 | 0.243, 0.212 |
+
+The likely reason is that the checksum's single stream loads the cache faster than the parity's eight.
 
 The copy out of fuser's buffer, 7% of the samples, stays. fuser lends that buffer, and has no way to dispatch a request that another
 reader has received.

@@ -27,3 +27,8 @@ so each woken rank waited for a core, and the polling often paused. The figures 
 |---|---|---|
 | Polling alone | 219 and 194; 249 and 224 | |
 | Polling and smaller futures | 186 and 161; 258 and 251 | 968 and 687; 996 and 1,102 (no polling) |
+
+On an idle machine with 32 vCPUs, in three alternating runs, 16 ranks rose from 175 / **220** / 240 to 263 / **267** / 270 MiB/s. One rank fell from
+366 / **381** / 419 to 336 / **347** / 378; that build also has the [check for a killed caller](partial-blocks.md), and other changes.
+**The goal of 1,333 MB/s is far off.** A call takes 170 µs there, presumably mostly to wake the caller and the lock's next owner,
+which the mount cannot avoid.

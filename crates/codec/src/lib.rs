@@ -16,7 +16,7 @@ use std::ops::Range;
 use std::sync::OnceLock;
 
 use bytes::Bytes;
-pub use encoding::{EncodedFragment, encode_payload, encode_write};
+pub use encoding::{EncodedFragment, encode_payload};
 use epochfs_runtime::Buffer;
 use epochfs_types::{Descriptor, MAX_WIDTH, MIN_WIDTH, PARITY_COUNT, PayloadRanges};
 pub use kernels::{KernelError, verify_processor_kernels};

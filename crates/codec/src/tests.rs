@@ -131,17 +131,3 @@ fn one_wrong_byte_of_data_padding_or_parity_is_detected() {
         assert!(check_after_change(index, 1).unwrap_err().starts_with(expected_text), "fragment {index}");
     }
 }
-
-#[test]
-fn write_has_the_checksums_of_its_file_blocks() {
-    const BLOCK_BYTES: u64 = epochfs_types::BLOCK_SIZE_BYTES;
-    for (offset, length) in
-        [(0, 8 * BLOCK_BYTES), (BLOCK_BYTES, 4 * BLOCK_BYTES), (1, 4 * BLOCK_BYTES), (0, 5 * BLOCK_BYTES)]
-    {
-        let payload = Vec::from_iter((0..length).map(|index| (index % 251) as u8));
-        let chunks = Vec::from_iter(payload.chunks(47_008).map(Bytes::copy_from_slice));
-        let (ranges, fragments) = crate::encode_write(std::slice::from_ref(&(offset..offset + length)), &chunks, 6);
-        assert_eq!(ranges, PayloadRanges::from_contiguous(offset, &payload), "offset {offset}, length {length}");
-        assert!(concatenate_and_verify(fragments) == encode_by_formula(&payload, 6));
-    }
-}

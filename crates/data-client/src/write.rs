@@ -8,8 +8,9 @@ mod range_lock;
 mod retry;
 
 use std::ops::Range;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
+use bytes::Bytes;
 use epochfs_codec::choose_width;
 use epochfs_map::{Layout, Route};
 use epochfs_protocol::metadata::Timestamp;
@@ -122,7 +123,8 @@ impl Writer {
         send_start_signals(start_signal);
         let writer = self.clone();
         spawn(async move {
-            let write = PendingWrite { request_id, target, group, offset, data, content: OnceLock::new() };
+            let (content, chunks) = data.encode_content();
+            let write = PendingWrite { request_id, target, group, offset, content, chunks };
             let (shared, retry_state) = (&*writer.shared, write.create_retry_state());
             let mut task =
                 WriteTask { shared, write, coded_write: None, retry_state, observer, is_acknowledged: false };
@@ -209,14 +211,14 @@ struct PendingWrite {
     target: WriteTarget,
     group: GroupIndex,
     offset: u64,
-    data: WriteData,
-    /// That of a replicated write. A coded one computes its checksums with its parity.
-    content: OnceLock<WriteContent>,
+    /// That of a replicated write.
+    content: WriteContent,
+    chunks: Vec<Bytes>,
 }
 
 impl PendingWrite {
     fn get_payload_bytes(&self) -> u64 {
-        self.data.get_chunks().iter().map(|chunk| chunk.len() as u64).sum()
+        self.chunks.iter().map(|chunk| chunk.len() as u64).sum()
     }
 
     /// Returns the state before the first replicated attempt.
@@ -298,9 +300,9 @@ impl<O: FnMut(WriteEvent)> WriteTask<'_, O> {
     /// Encodes the write, if its lease, its length and the map allow that.
     fn start_coding(&mut self) {
         let (Shared { client, session_id, .. }, write) = (self.shared, &self.write);
-        if let WriteData::Chunks { .. } = write.data
+        if let WriteContent::Data(ranges) = &write.content
             && let Some(width) = self.shared.choose_width(&write.target, write.get_payload_bytes())
-            && let Some(coded_write) = CodedWrite::encode((client, *session_id), write, width)
+            && let Some(coded_write) = CodedWrite::encode((client, *session_id), write, ranges, width)
         {
             self.coded_write = Some(Box::new(coded_write));
             // A commit has no payload.
@@ -383,10 +385,7 @@ impl<O: FnMut(WriteEvent)> WriteTask<'_, O> {
         let (content, payload) = match (self.retry_state.get_query(), descriptor) {
             (Some(content), _) => (content, Payload::default()),
             (None, Some(descriptor)) => (WriteContent::Coded(Arc::new(descriptor)), Payload::default()),
-            (None, None) => {
-                let PendingWrite { data, content, .. } = &self.write;
-                (content.get_or_init(|| data.compute_content()).clone(), data.get_chunks().iter().cloned().collect())
-            }
+            (None, None) => (self.write.content.clone(), self.write.chunks.iter().cloned().collect()),
         };
         let server_id = route.members[0];
         let window = client.acquire_window((server_id, LaneKind::Write), payload.len() as u64).await;

@@ -2,7 +2,6 @@
 
 use std::ops::Range;
 
-use crc_fast::{CrcAlgorithm, Digest};
 use smallvec::SmallVec;
 
 use crate::BLOCK_SIZE_BYTES;
@@ -13,16 +12,6 @@ pub type Checksums = SmallVec<[u32; 4]>;
 /// Returns the CRC-32C of `data`.
 pub fn compute_checksum(data: &[u8]) -> u32 {
     crc_fast::crc32_iscsi(data)
-}
-
-/// Returns the CRC-32C of the concatenation of `parts`.
-pub fn compute_joint_checksum(parts: &[&[u8]]) -> u32 {
-    if let [part] = parts {
-        return compute_checksum(part);
-    }
-    let mut digest = Digest::new(CrcAlgorithm::Crc32Iscsi);
-    parts.iter().for_each(|part| digest.update(part));
-    digest.finalize() as u32
 }
 
 /// Splits the file offsets `range` at block boundaries.

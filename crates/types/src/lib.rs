@@ -8,7 +8,7 @@ mod feature_version;
 mod identifiers;
 mod payload_ranges;
 
-pub use checksum::{Checksums, compute_checksum, compute_checksums, compute_joint_checksum, split_into_blocks};
+pub use checksum::{Checksums, compute_checksum, compute_checksums, split_into_blocks};
 pub use credential_id::CredentialId;
 pub use descriptor::{Descriptor, FragmentKey, MAX_WIDTH, MIN_WIDTH, PARITY_COUNT, Receipt};
 pub use extent::{Extent, ExtentKind, Version, VersionRange};

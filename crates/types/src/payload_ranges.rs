@@ -2,9 +2,10 @@
 
 use std::ops::Range;
 
+use crc_fast::{CrcAlgorithm, Digest};
 use serde::{Deserialize, Serialize};
 
-use crate::{BLOCK_SIZE_BYTES, Checksums, compute_checksums, compute_joint_checksum, split_into_blocks};
+use crate::{BLOCK_SIZE_BYTES, Checksums, compute_checksum, compute_checksums, split_into_blocks};
 
 /// Upper limit of the ranges of one write.
 pub const MAX_RANGE_COUNT: usize = 1024;
@@ -40,16 +41,18 @@ impl PayloadRanges {
             }
             chunk.split_off(..max_length.min(chunk.len())).expect("the length is within the chunk")
         };
-        let mut parts = Vec::new();
         let mut compute_next_checksum = |block: Range<u64>| {
-            let mut missing_bytes = (block.end - block.start) as usize;
-            parts.clear();
-            while missing_bytes > 0 {
-                let part = take_bytes(missing_bytes);
-                missing_bytes -= part.len();
-                parts.push(part);
+            let length = (block.end - block.start) as usize;
+            let first_part = take_bytes(length);
+            if first_part.len() == length {
+                return compute_checksum(first_part);
             }
-            compute_joint_checksum(&parts)
+            let mut digest = Digest::new(CrcAlgorithm::Crc32Iscsi);
+            digest.update(first_part);
+            while digest.get_amount() < length as u64 {
+                digest.update(take_bytes(length - digest.get_amount() as usize));
+            }
+            digest.finalize() as u32
         };
         let build_range = |range: Range<u64>| PayloadRange {
             checksums: split_into_blocks(range.clone()).map(&mut compute_next_checksum).collect(),

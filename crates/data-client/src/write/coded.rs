@@ -4,11 +4,11 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, SystemTime};
 
-use epochfs_codec::{EncodedFragment, encode_write};
+use epochfs_codec::{EncodedFragment, encode_payload};
 use epochfs_map::{Layout, RoutingMap};
 use epochfs_protocol::storage::Refusal;
 use epochfs_runtime::{Safeguard, is_safeguard_enabled, record_coverage};
-use epochfs_types::{Descriptor, Epoch, PARITY_COUNT, Receipt, ServerId, SessionId};
+use epochfs_types::{Descriptor, Epoch, PARITY_COUNT, PayloadRanges, Receipt, ServerId, SessionId};
 use futures::StreamExt;
 use futures::future::{AbortHandle, abortable};
 use futures::stream::FuturesUnordered;
@@ -66,18 +66,19 @@ pub(super) struct CodedWrite {
 }
 
 impl CodedWrite {
-    /// Encodes the write's data in at most `max_width` fragments. Returns `None` if the map has no holders.
+    /// Encodes the write's chunks, which `ranges` describes, in at most `max_width` fragments. Returns `None` if the map has no holders.
     pub fn encode(
         (client, session_id): (&StorageClient, SessionId),
-        &PendingWrite { request_id, target, group, offset, ref data, .. }: &PendingWrite,
+        &PendingWrite { request_id, target, group, offset, ref chunks, .. }: &PendingWrite,
+        ranges: &PayloadRanges,
         max_width: usize,
     ) -> Option<Self> {
         let (layout, data_id) = (target.layout, target.layout.data_id);
         let initial_map = client.shared.routing.get_map();
         let mut holder_ids = initial_map.placement.select_holders(&layout, offset)?;
         holder_ids.truncate(max_width);
-        let (ranges, fragments) = encode_write(data.get_ranges(), data.get_chunks(), holder_ids.len());
-        let (fragments, receipts, commit_time) = (fragments.into(), Vec::new(), SystemTime::UNIX_EPOCH);
+        let fragments = encode_payload(ranges, chunks, holder_ids.len()).into();
+        let (ranges, receipts, commit_time) = (ranges.clone(), Vec::new(), SystemTime::UNIX_EPOCH);
         Some(Self {
             client: client.clone(),
             layout,

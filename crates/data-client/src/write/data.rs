@@ -35,21 +35,13 @@ impl WriteData {
         ranges[0].start..ranges[ranges.len() - 1].end
     }
 
-    /// Returns the payload, which is empty for a hole.
-    pub(super) fn get_chunks(&self) -> &[Bytes] {
-        match self {
-            Self::Chunks { chunks, .. } => chunks,
-            Self::Zeros(_) => &[],
-        }
-    }
-
-    /// Returns the message content of a replicated write.
-    pub(super) fn compute_content(&self) -> WriteContent {
+    /// Returns the message content and the payload.
+    pub(super) fn encode_content(self) -> (WriteContent, Vec<Bytes>) {
         match self {
             Self::Chunks { ranges, chunks } => {
-                WriteContent::Data(PayloadRanges::from_chunks(ranges.iter().cloned(), chunks))
+                (WriteContent::Data(PayloadRanges::from_chunks(ranges, &chunks)), chunks)
             }
-            Self::Zeros(range) => WriteContent::Zeros { length: range.end - range.start },
+            Self::Zeros(range) => (WriteContent::Zeros { length: range.end - range.start }, Vec::new()),
         }
     }
 }
