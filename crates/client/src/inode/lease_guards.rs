@@ -187,7 +187,7 @@ impl Inode {
                 Lease::Range if self.state.lock().claims.contains_range(&range) => return Ok(guard),
                 Lease::Range => {
                     drop(guard);
-                    if !self.claim_range(range.clone(), Vec::new()).await? {
+                    if !Box::pin(self.claim_range(range.clone(), Vec::new())).await? {
                         demand = unclaimed_demand;
                     }
                 }
