@@ -5,7 +5,7 @@ use epochfs_model::coded::{Rule, run_walks};
 
 #[test]
 fn walks_with_all_rules_find_no_violation() {
-    let statistics = run_walks(0..5000, None).unwrap();
+    let statistics = run_walks(0..6000, None).unwrap();
     let counts = [
         statistics.coded_commit_count,
         statistics.conversion_count,
