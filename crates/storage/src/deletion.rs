@@ -22,6 +22,8 @@ use crate::node::{CALL_TIMEOUT, Node};
 const RECONCILIATION_INTERVAL: Duration = Duration::from_secs(600);
 /// A batch of deletions costs a sync and a visit of every group, so continuing deletions are collected for up to this time.
 const MAX_BATCH_DELAY: Duration = Duration::from_secs(1);
+/// Deletions do not continue if a request has waited this long for one.
+const MAX_SERIES_GAP: Duration = Duration::from_millis(100);
 /// After a batch of this length, the next one is requested at once.
 const FULL_BATCH_ID_COUNT: usize = 16_384;
 const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(2);
@@ -141,7 +143,7 @@ impl Deleter {
 
     async fn follow_deletion_log(&self) -> Result<Infallible, Error> {
         let (mut reconciliation_time, mut checked_files) = (Instant::now(), CheckedFiles::default());
-        let mut series_start_time = None;
+        let mut series_start_time = None::<Instant>;
         loop {
             let cursor = self.node.record.lock().await.deletion_cursor;
             // A new store first needs its position in the log, so that no deletion falls between the check and the log.
@@ -150,7 +152,9 @@ impl Deleter {
                 reconciliation_time = Instant::now() + RECONCILIATION_INTERVAL;
             }
             let (request, restore_count) = (GetDeletions { cursor }, self.get_restore_count());
+            let request_time = Instant::now();
             let deletions = self.metadata_service.call_leader(&request, 2 * CALL_TIMEOUT).await?;
+            series_start_time.take_if(|_| request_time.elapsed() > MAX_SERIES_GAP);
             if deletions.has_skipped_entries {
                 record_coverage("deletion: log entries skipped");
                 // A restored namespace can use the data ID of a deleted file again.
@@ -164,13 +168,9 @@ impl Deleter {
                 record.deletion_cursor = Some(deletions.next_cursor);
                 record.save(&self.node.groups.store).await?;
             }
-            match id_count {
-                0 => series_start_time = None,
+            if (1..FULL_BATCH_ID_COUNT).contains(&id_count) {
                 // The delay starts at 0 and then doubles, so the space of a few files is free at once.
-                1..FULL_BATCH_ID_COUNT => {
-                    sleep(series_start_time.get_or_insert_with(Instant::now).elapsed().min(MAX_BATCH_DELAY)).await;
-                }
-                _ => {}
+                sleep(series_start_time.get_or_insert_with(Instant::now).elapsed().min(MAX_BATCH_DELAY)).await;
             }
         }
     }
