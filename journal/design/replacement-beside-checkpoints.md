@@ -30,6 +30,7 @@ client now steps through the candidates by the golden ratio.
 
 ## Figures
 
+The figures of an idle machine are in [scale](../../docs/scale.md#replacing-20-of-300-servers). These are from
 `benchmarks/measure_replacement.py`, one run each, on a 32-core machine with a load of 200 to 400 from other work. Quiet checkpoints
 varied by up to 20% there. The builds also differ in other changes, and no change was measured by itself. No byte was wrong.
 
@@ -43,6 +44,7 @@ varied by up to 20% there. The builds also differ in other changes, and no chang
 
 ## Still open
 
-The goal of 1.15x is not shown on 300 servers. The median rank is 1.2 times as slow in every checkpoint of the change, so the cause
-is not a few stragglers. Candidates are the records that are queued at a checkpoint's start, the half second until the leader reports
-it, and this machine's load. Between checkpoints, conversions use only about a third of the disks' time.
+The goal of 1.15x is met in one of three runs on 300 idle servers. In the other two, the checkpoint in which the change starts takes
+1.45 and 1.54 times as long, and has a stall of over a second. That stall was not traced. Later checkpoints reach 1.2x; candidates are the
+records that are queued at a checkpoint's start, and the half second until the leader reports it. A run takes 44% more CPU time than
+before, perhaps for the smaller records and their admissions. Between checkpoints, conversions use only about a third of the disks' time.
