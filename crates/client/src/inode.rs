@@ -15,6 +15,7 @@ mod lease_queue;
 mod lease_requests;
 mod locks;
 mod losses;
+mod range_recovery;
 mod ranges;
 mod read;
 mod resize;
@@ -49,6 +50,7 @@ use self::lease::Handle;
 use self::lease_guards::GuardSender;
 use self::lease_queue::LeaseQueue;
 use self::locks::LockState;
+use self::range_recovery::RangeRecovery;
 use self::size::SizeState;
 use crate::Error;
 use crate::session::Session;
@@ -100,6 +102,7 @@ struct State {
     /// No guard is created while it is above 0.
     guard_recall_count: usize,
     claims: Claims,
+    range_recovery: RangeRecovery,
     size: SizeState,
     invalidation: InvalidationState,
     buffer: WriteBuffer,
@@ -127,6 +130,7 @@ impl Inode {
             was_lease_used: false,
             guard_recall_count: 0,
             claims: Claims::default(),
+            range_recovery: RangeRecovery::default(),
             size: SizeState::new(contents),
             invalidation: InvalidationState::default(),
             buffer: WriteBuffer::default(),

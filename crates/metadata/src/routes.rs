@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use epochfs_protocol::allocation::FindAllocations;
-use epochfs_protocol::claims::{GetGrantors, RecallClaims};
+use epochfs_protocol::claims::{CheckOnlyWriters, GetGrantors, RecallClaims};
 use epochfs_protocol::metadata::*;
 use epochfs_protocol::reclamation::{AnnounceServer, FindDeletedData, GetDeletions};
 use epochfs_protocol::{LeaderResponse, Method, Role};
@@ -82,6 +82,9 @@ impl Routes<'_> {
             "recall_claims",
             |leader, request: RecallClaims| async move { leader.recall_claims(request).await },
         );
+        self.add_method("check_only_writers", |leader, request: CheckOnlyWriters| async move {
+            leader.check_only_writers(request).await
+        });
         self.add_method("raise_feature_version", |leader, request: RaiseMetadataVersion| async move {
             leader.raise_feature_version(request.0).await
         });

@@ -22,6 +22,7 @@ crate::define_methods! {
     171, Client: RequestClaim => Result<ClaimOutcome, Refusal>;
     505, Client: GetGrantors => MetadataResponse<Option<GrantorSet>>;
     506, Client: RecallClaims => MetadataResponse<Option<Epoch>>;
+    507, Client: CheckOnlyWriters => MetadataResponse<bool>;
 }
 
 /// Upper limit of [`RequestClaim::optional_ranges`].
@@ -128,4 +129,15 @@ pub struct RecallClaims {
     pub contents: Contents,
     /// From the grantor.
     pub recall: ClaimRecall,
+}
+
+/// Returns whether several sessions have a file open for writing, and all that have it open confirm promptly that they only write.
+///
+/// It is a hint that a demand for a `Range` lease would be granted soon, and not be undone at once.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CheckOnlyWriters {
+    /// The caller.
+    pub session_id: SessionId,
+    /// The file.
+    pub inode_id: InodeId,
 }

@@ -8,6 +8,7 @@ use epochfs_protocol::metadata::{Lease, LeaseDemand, LockMode, MetadataError};
 use epochfs_runtime::{Backoff, Safeguard, is_safeguard_enabled, spawn};
 use epochfs_types::FeatureVersion;
 use tokio::sync::{RwLockReadGuard, RwLockWriteGuard, oneshot};
+use tokio::time::Instant;
 
 use super::lease_queue::{LeaseEvent, Waiter};
 use super::{Inode, State};
@@ -45,6 +46,9 @@ impl State {
     /// Returns whether the lease satisfies `demand`, and records its use.
     fn try_use_lease(&mut self, demand: LeaseDemand) -> bool {
         self.was_lease_used = true;
+        if self.lease == Lease::Uncached && matches!(demand, LeaseDemand::Read | LeaseDemand::UnclaimedWrite) {
+            self.range_recovery.record_unclaimed_access(Instant::now());
+        }
         self.lease.satisfies(demand)
     }
 

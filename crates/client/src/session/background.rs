@@ -179,6 +179,12 @@ impl Session {
                 }
                 self.call_metadata(&ReportSize { query_id, uncommitted: None }).await
             }
+            Notification::ConfirmOnlyWriting { inode_id, query_id } => {
+                if self.find_inode(inode_id).is_some_and(|inode| !inode.is_only_writing()) {
+                    return Ok(());
+                }
+                self.call_metadata(&ReportSize { query_id, uncommitted: None }).await
+            }
             Notification::RecallClaims { inode_id, offset, end_offset, query_id } => {
                 if let Some(inode) = self.find_inode(inode_id) {
                     inode.release_claimed_range(offset..end_offset).await;

@@ -173,6 +173,25 @@ fn interleaved_writers_do_not_wait_for_the_servers_and_stat_sees_every_write() {
 }
 
 #[test]
+fn writes_are_buffered_again_after_the_last_read() {
+    run_with_cluster(async |cluster| {
+        let (files, data) = (open_unbuffered(cluster, 2).await, generate_data(1, 1 << 20));
+        let write_is_buffered = async || {
+            files[0].write(0, data.clone()).await.unwrap();
+            let mut write = Box::pin(tokio::task::unconstrained(files[0].write(0, "first".into())));
+            let is_buffered = futures::poll!(&mut write).is_ready();
+            if !is_buffered {
+                write.await.unwrap();
+            }
+            is_buffered
+        };
+        wait_until(write_is_buffered).await;
+        files[1].write(1, "other".into()).await.unwrap();
+        assert_eq!(files[0].read(0, 6).await.unwrap().concat(), b"fother");
+    });
+}
+
+#[test]
 fn write_into_the_claim_of_another_client_is_ordered_after_its_buffered_writes() {
     run_with_cluster(async |cluster| {
         let files = open_on_new_clients(cluster, 3).await;

@@ -7,17 +7,20 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use epochfs_protocol::claims::{GetGrantors, Grantor, GrantorSet, RecallClaims};
+use epochfs_protocol::claims::{CheckOnlyWriters, GetGrantors, Grantor, GrantorSet, RecallClaims};
 use epochfs_protocol::metadata::{InodeId, Notification};
 use epochfs_runtime::{Safeguard, is_safeguard_enabled, record_coverage, spawn};
 use epochfs_types::{Epoch, SessionId};
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use tokio::sync::watch;
+use tokio::time::timeout;
 
 use super::{Leader, RequestResult};
 
 const SWEEP_INTERVAL: Duration = Duration::from_secs(2);
+/// A session that does not confirm within this time that it only writes counts as reading, or as paused.
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_millis(500);
 /// A file gets one grantor for each session that has it open, as far as there are servers, and at least this many.
 const MIN_GRANTOR_COUNT: usize = 3;
 /// It gets new ones when that number has grown by this factor.
@@ -128,6 +131,19 @@ impl Leader {
         let grantors = Grantors::Chosen { set: GrantorSet { grantors, minimum_epoch }, max_count };
         self.claimed_files.lock().entry(inode_id).or_default().grantors = grantors;
         Ok(())
+    }
+
+    pub async fn check_only_writers(self: &Arc<Self>, request: CheckOnlyWriters) -> RequestResult<bool> {
+        let CheckOnlyWriters { session_id, inode_id } = request;
+        self.read_state(|state| Ok(state.check_session(session_id)?))?;
+        let run_query = move |leader: Arc<Self>| async move {
+            let session_ids = leader.read_state(|state| Ok(state.list_sessions_beside_writers(inode_id)))?;
+            let build_query = |query_id| Notification::ConfirmOnlyWriting { inode_id, query_id };
+            let confirm_session = |id: &SessionId| leader.request_report(*id, build_query, std::future::pending());
+            let confirmations = timeout(CONFIRMATION_TIMEOUT, try_join_all(session_ids.iter().map(confirm_session)));
+            Ok((confirmations.await.is_ok() && !session_ids.is_empty()).then_some(()))
+        };
+        Ok(self.writer_queries.join_query(self, inode_id, run_query).await.is_some())
     }
 
     pub async fn recall_claims(&self, request: RecallClaims) -> RequestResult<Option<Epoch>> {

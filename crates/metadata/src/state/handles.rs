@@ -101,6 +101,12 @@ impl State {
         self.open_files.get(&inode_id).is_some_and(|file| file.summary.has_range_lease)
     }
 
+    /// Returns the sessions that have the file open, or none unless several have it open for writing.
+    pub fn list_sessions_beside_writers(&self, inode_id: InodeId) -> Vec<SessionId> {
+        let file = self.open_files.get(&inode_id).filter(|file| file.index.count_holders(Property::HasWriter) > 1);
+        file.into_iter().flat_map(|file| file.holders.keys().copied()).collect()
+    }
+
     /// Returns the number of sessions that have the file open.
     pub fn count_file_holders(&self, inode_id: InodeId) -> usize {
         self.open_files.get(&inode_id).map_or(0, |file| file.holders.len())

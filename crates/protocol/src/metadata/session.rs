@@ -223,6 +223,13 @@ pub enum Notification {
         /// Identifies the recall.
         query_id: u64,
     },
+    /// The client sends [`ReportSize`] only if it has recently neither read the file nor appended to it.
+    ConfirmOnlyWriting {
+        /// The file.
+        inode_id: InodeId,
+        /// Identifies the query.
+        query_id: u64,
+    },
 }
 
 /// Answers a [`Notification`] that has a `query_id`. It changes no stored state.

@@ -47,6 +47,14 @@ impl SlabWorkload {
         // With a stride, the client claims ranges in advance, which others recall.
         let (stride, max_delay_milliseconds) = (world.draw_option([0, 0, 1, 3, 4]), world.draw_option([5, 50, 1000]));
         let mut cell_index = world.draw_value(0..handle.cell_count);
+        if world.draw_bool(0.03) {
+            // The read ends the `Range` leases, and the long writes bring them back.
+            handle.read(0..1).await;
+            for _ in 0..16 {
+                sleep(world.draw_duration(20)).await;
+                handle.mutate(Effect::Write, 0..handle.cell_count).await;
+            }
+        }
         for _ in 0..world.draw_value(3..30) {
             sleep(world.draw_duration(max_delay_milliseconds)).await;
             let cell_count = if stride == 0 { world.draw_option([1, 2, 5, 70]) } else { 1 };
