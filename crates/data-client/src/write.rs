@@ -17,7 +17,9 @@ use epochfs_protocol::metadata::Timestamp;
 use epochfs_protocol::storage::{AppendToken, Refusal, Write, WriteContent, WriteStage};
 use epochfs_runtime::{Safeguard, is_safeguard_enabled, record_coverage, spawn};
 use epochfs_transport::Payload;
-use epochfs_types::{DataId, Descriptor, Epoch, Generation, GroupIndex, RequestId, SessionId};
+use epochfs_types::{
+    BLOCK_SIZE_BYTES, DataId, Descriptor, Epoch, FeatureVersion, Generation, GroupIndex, RequestId, SessionId,
+};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::{oneshot, watch};
 
@@ -96,7 +98,7 @@ struct Shared {
 impl Writer {
     /// Creates the writer of `session_id`, once `client` has a map. A session must have only one.
     ///
-    /// It codes the writes of at least `min_coded_bytes` that are not shared, if the map allows that.
+    /// It codes the writes of at least `min_coded_bytes`, or twice that if they are shared, if the map allows that.
     pub async fn new(client: StorageClient, session_id: SessionId, min_coded_bytes: u64) -> Self {
         let group_count = client.get_routing(Epoch(0)).await.routes.len() as u32;
         let (order, is_evicted, discard_count) = Default::default();
@@ -185,13 +187,21 @@ impl Writer {
 }
 
 impl Shared {
+    /// The caller of a shared write waits for it, and coding adds a round trip and a sync, so it must be longer.
+    fn may_code_write(&self, target: &WriteTarget, payload_bytes: u64) -> bool {
+        target.shared_write_time.is_none()
+            || (payload_bytes >= self.min_coded_bytes.saturating_mul(2).max(BLOCK_SIZE_BYTES)
+                && target.preserved_size.is_none()
+                && self.client.shared.routing.get_map().feature_version >= FeatureVersion::V4)
+    }
+
     /// Returns the number of fragments of a write, or `None` if it is replicated.
     fn choose_width(&self, target: &WriteTarget, payload_bytes: u64) -> Option<usize> {
         let min_bulk_bytes = MIN_BULK_CODED_BYTES.max(self.min_coded_bytes / BULK_LENGTH_DIVISOR);
         let is_long = payload_bytes >= self.min_coded_bytes;
         // A file whose stripes are too short for a coded write has three copies throughout.
         let is_bulk = target.is_bulk && u64::from(target.layout.stripe_size_bytes) >= self.min_coded_bytes;
-        if target.shared_write_time.is_some() || !(is_long || (is_bulk && payload_bytes >= min_bulk_bytes)) {
+        if !self.may_code_write(target, payload_bytes) || !(is_long || (is_bulk && payload_bytes >= min_bulk_bytes)) {
             return None;
         }
         let max_width = self.client.shared.routing.get_map().placement.get_width()?;
@@ -306,7 +316,7 @@ impl<O: FnMut(WriteEvent)> WriteTask<'_, O> {
         {
             self.coded_write = Some(Box::new(coded_write));
             // A commit has no payload.
-            self.retry_state = RetryState::new(false, 0);
+            self.retry_state = RetryState::new(self.write.target.shared_write_time.is_some(), 0);
         }
     }
 

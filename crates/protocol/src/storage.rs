@@ -206,7 +206,7 @@ pub enum WriteContent {
     /// have retained it when it refused that attempt.
     Resent,
     /// The *commit* of a coded write, which has no payload. The descriptor must match the write's group, file, session,
-    /// request ID and offset, and the write must not be shared.
+    /// request ID and offset. A shared write needs feature version 4.
     Coded(Arc<Descriptor>),
 }
 
