@@ -13,7 +13,7 @@ The designs differ in what that round trip carries, and who answers it.
 
 | Option | Outcome |
 |---|---|
-| Code an unbuffered write directly | Built as a prototype. It would help files with readers, but is not merged. Each call waits for its fragments' syncs, so the disks idle; see below |
+| Code an unbuffered write directly | Built, and kept for files with readers. Each call waits for its fragments' syncs, so the disks idle; see below |
 | Exact claims in an interval tree at the leader | Not built. 768,000 ranks with 900 slabs each are 23 million requests per second |
 | Claims at each stripe's primary | Not built. Every change of a group would have to move or revoke its claims, in the middle of the main job |
 | Claims as wide as the neighbours allow | Not built. With round-robin ranks each slab then costs a recall, which is four messages more than an exact claim |
@@ -29,8 +29,8 @@ The designs differ in what that round trip carries, and who answers it.
 I meant to delete the predictor. Records of a few KiB would then cost a round trip each, so it stays, but only claims ahead in the
 background. It never gives up, and at long strides it claims one record for four that it has seen.
 
-One read of a header still ends the buffering while the file stays shared. Demanding `Range` again after a timeout would wait for a paused
-reader, with all other calls queued behind the demand. In a prototype, the leader therefore first asks every client, and silence means no.
+One read of a header used to end the buffering for good. Demanding `Range` again after a timeout would wait for a paused reader, with
+all other calls queued behind the demand, so the leader first asks every client, and silence means no.
 
 ## Measurements
 
@@ -41,9 +41,9 @@ seconds of one run on a busy machine, so only large differences count. The new b
 |---|---|---|---|
 | One file per rank, before | 1.40 | 971 | 0.52, 0.58 |
 | Slabs, before | 5.40 | 2,038 | 2.86 |
-| Prototype of direct coding: a reader polls the file every 20 ms | 2.65 | 1,212 | 2.60; before, 2.34 |
+| Only direct coding: a reader polls the file every 20 ms | 2.65 | 1,212 | 2.60; before, 2.34 |
 | Only claims at grantors | 1.57; development build, 1.77 and 1.78 | 1,016 | 1.15, 1.15 |
-| Prototype of both, with one read after 50 ms, and the leases demanded again | 1.94 | 1,085 | 1.37 |
+| Both, with one read after 50 ms, and the leases demanded again | 1.94 | 1,085 | 1.37 |
 
 The 768 MiB needed about 2,400 claim requests, and no recall. Reading them back took 1.8 to 2.1 s, against 1.6 s before and 1.1 s for one file
 per rank. My unconfirmed explanation is that a small variable now lies in one or two fragments, whose disks all ranks read at once, in whole blocks.
@@ -60,6 +60,5 @@ per rank. My unconfirmed explanation is that a small variable now lies in one or
 - A mount waits for one claim at a time, because the kernel runs one write at a time. Its other ranks' next offsets are visible in `/proc`
   while they wait, so one round trip could claim them all.
 - `stat` asks every mount that has had claims, and a replacement of grantors waits for all of them.
-- The two prototypes, for files that are also read.
 - ROMIO's data sieving reads before each write, so it never gets claims.
 - A recall sends the holder's whole buffer of the file if any of it lies in the range.
