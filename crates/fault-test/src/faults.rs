@@ -47,6 +47,10 @@ pub enum Fault {
     KillEverything,
     /// Separates a mount and two servers from both leaders, and those from each other, until the mount has saved a file
     CutLeaderLinks,
+    /// Destroys two of at least 12 servers until their fragments are rebuilt, and then kills two others
+    RebuildFragments,
+    /// Replaces a server while all files have the policy `coded`
+    MoveFragments,
 }
 
 pub struct FaultInjector<'a> {
@@ -88,6 +92,14 @@ impl FaultInjector<'_> {
                 self.heal_later()
             }
             Fault::CutLeaderLinks => self.cut_leader_links(),
+            Fault::RebuildFragments => self.rebuild_fragments(),
+            Fault::MoveFragments => {
+                let [mount] = self.choose_nodes("mount");
+                let command = format!("policy set {} --redundancy", self.cluster.get_directory(&mount).display());
+                self.cluster.run_admin(&format!("{command} coded"))?;
+                self.replace_server()?;
+                self.cluster.run_admin(&format!("{command} copies")).map(drop)
+            }
             Fault::ReplaceServer => self.replace_server(),
             Fault::RestoreOldDisk => self.restore_old_disk(),
             Fault::LoseOneDisk => self.lose_one_disk(),
@@ -168,6 +180,28 @@ impl FaultInjector<'_> {
         self.cluster.forget_node(&drained_server);
         self.cluster.run_admin(&format!("server remove {drained_server}"))?;
         // After a finished drain, two more servers may fail at once.
+        self.inject_fault(Fault::KillServers)
+    }
+
+    fn rebuild_fragments(&mut self) -> Result<()> {
+        let servers = self.choose_nodes::<2>("storage");
+        self.cluster.run_admin("migration set --repair-delay 1s")?;
+        for server in &servers {
+            self.cluster.destroy_disk(server)?;
+            self.wait_random_time();
+        }
+        retry_until_success(|| {
+            let status = self.cluster.get_status()?;
+            let (coding, rows) =
+                (&status["coding"], status["servers"].as_array().context("the status has no servers")?);
+            let down_count = rows.iter().filter(|row| row["is_up"] == false).count();
+            let is_repaired = coding["degraded_bytes"] == 0 && coding["unreported_group_count"] == 0;
+            ensure!(down_count == servers.len() && is_repaired, "the coded data is not repaired: {coding}");
+            Ok(())
+        })?;
+        self.cluster.run_admin("migration set --repair-delay 60s")?;
+        self.cluster.start_nodes(&servers)?;
+        self.cluster.wait_until_healthy()?;
         self.inject_fault(Fault::KillServers)
     }
 

@@ -35,15 +35,23 @@ pub struct RunArguments {
     /// Turn coded writes off. Otherwise some data must be coded at the start of each fault and of the final read
     #[arg(long)]
     replicated: bool,
-    /// The faults [default: all but cut-leader-links, lose-one-disk, and kill-everything, which weakens the check of unsaved writes]
+    /// The faults [default: all but cut-leader-links, lose-one-disk, rebuild-fragments, move-fragments, and kill-everything, which weakens the check of unsaved writes]
     #[arg(long, value_delimiter = ',')]
     faults: Vec<Fault>,
 }
 
 pub fn run_fault_test(mut arguments: RunArguments) -> Result<()> {
     if arguments.faults.is_empty() {
-        let is_default =
-            |fault: &&Fault| !matches!(fault, Fault::KillEverything | Fault::CutLeaderLinks | Fault::LoseOneDisk);
+        let is_default = |fault: &&Fault| {
+            !matches!(
+                fault,
+                Fault::KillEverything
+                    | Fault::CutLeaderLinks
+                    | Fault::LoseOneDisk
+                    | Fault::RebuildFragments
+                    | Fault::MoveFragments
+            )
+        };
         arguments.faults.extend(Fault::value_variants().iter().filter(is_default));
     }
     let directory = tempfile::Builder::new().prefix("epochfs-fault-test-").tempdir()?.keep();
