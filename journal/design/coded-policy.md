@@ -17,8 +17,9 @@ The poll alone is not enough. In `rename_out_of_the_policy_during_a_drain`, 6 of
 ended the drain without three copies. Each conversion for age or a drain, and each move, therefore asks first. A primary's requests share one batch.
 Without any policy, an answer from the current epoch and the last 2 s suffices, because a drain starts an epoch.
 
-A repair uses the last answer, because redundancy must not wait for the metadata service. If a draining holder fails just after a file has left the
-policy, its fragment can thus be rebuilt, and the extent is converted only for its age.
+At first a repair never asked, because redundancy must not wait for the metadata service. In 2 of 20 seeds of `data_that_stays_coded`, the primary
+failed with a holder, and its successor, which knew no policy, converted everything for a pending `coding convert`. A repair whose plan depends on the
+policy now asks too, and continues with the last answer after 2 s.
 
 The poll has at most 2,048 files a second. By arithmetic, 2 PB in files of 312 MB put 1.6 million files on each of 300 primaries, which then need
 13 minutes to notice a rename out of the policy. Each rename across a policy's boundary starts such a pass. A list of the changed directories' files

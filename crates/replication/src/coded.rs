@@ -21,7 +21,7 @@ use epochfs_instrumentation::{Safeguard, is_safeguard_enabled, record_coverage};
 use epochfs_protocol::coding::{FragmentState, SpaceNeed};
 use epochfs_types::{DataId, Descriptor, Epoch, Incarnation, ServerId, Version, VersionRange};
 pub use policies::FilePolicy;
-pub use rebuild::{RebuildRecord, list_retained_holders};
+pub use rebuild::{RebuildRecord, is_conversion_promised, list_retained_holders};
 pub use release::InventoryAnswer;
 pub use scan::{DueConversion, Scan};
 

@@ -27,7 +27,7 @@ mod version_set;
 pub use activation::TailTransfer;
 pub use coded::{
     Assessment, CodedIndex, Conditions, ConversionReason, DueConversion, FilePolicy, FragmentHealth, InventoryAnswer,
-    LiveDescriptors, RebuildRecord, Scan, list_retained_holders,
+    LiveDescriptors, RebuildRecord, Scan, is_conversion_promised, list_retained_holders,
 };
 pub use commit::{Commit, CommitStep, MemberProgress};
 pub use history::Update;

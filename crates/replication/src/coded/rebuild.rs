@@ -34,6 +34,12 @@ fn requires_conversion(holder: &Server) -> bool {
         && is_safeguard_enabled(Safeguard::DrainConversion)
 }
 
+/// Returns whether a drain or the operator's request converts the extent of `descriptor`, unless it stays coded.
+pub fn is_conversion_promised(descriptor: &Descriptor, conditions: &Conditions) -> bool {
+    let mut holders = descriptor.receipts.iter().filter_map(|receipt| conditions.servers.get(&receipt.server_id));
+    conditions.coding.is_conversion_requested(descriptor) || holders.any(requires_conversion)
+}
+
 /// Returns the holder of each fragment, and `None` for those with `replaced_indexes`.
 pub fn list_retained_holders(descriptor: &Descriptor, replaced_indexes: &[usize]) -> Vec<Option<ServerId>> {
     let receipts = descriptor.receipts.iter().enumerate();

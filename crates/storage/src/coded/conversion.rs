@@ -7,7 +7,9 @@ use std::sync::atomic::AtomicBool;
 use epochfs_map::{Configuration, MigrationSettings};
 use epochfs_protocol::coding::HasDescriptor;
 use epochfs_protocol::peer::{FetchPurpose, HoldPurpose};
-use epochfs_replication::{Assessment, Assignment, CodedIndex, ConversionReason, DueConversion, Phase};
+use epochfs_replication::{
+    Assessment, Assignment, CodedIndex, ConversionReason, DueConversion, Phase, is_conversion_promised,
+};
 use epochfs_runtime::{Safeguard, is_safeguard_enabled, record_coverage, spawn};
 use epochfs_types::{Descriptor, FeatureVersion, GroupIndex, MAX_EXTENT_BYTES, REPLICA_COUNT, Version};
 use parking_lot::Mutex;
@@ -179,11 +181,13 @@ impl Converter {
 
     /// Cancels a job that has waited for its start, unless it is still due, and still does what `planned` says.
     pub(super) async fn confirm_plan(&self, job: &Job, planned: &Assessment) -> Result<(), Interruption> {
-        // A repair does not wait for the metadata service.
-        if self.assess_job(job)?.reason >= Some(ConversionReason::Migration)
-            && !self.policies.confirm_policy(job.group, job.descriptor.data_id).await
-        {
-            return Err(Interruption::Cancelled);
+        let view = self.node.follower.get_view().clone();
+        let confirmation = self.policies.confirm_policy(job.group, job.descriptor.data_id);
+        if self.assess_job(job)?.reason >= Some(ConversionReason::Migration) {
+            confirmation.await.then_some(()).ok_or(Interruption::Cancelled)?;
+        } else if is_conversion_promised(&job.descriptor, &get_conditions(&self.node, &view)) {
+            // A new primary knows no policy yet. A repair proceeds without an answer.
+            _ = timeout(HOLD_TIMEOUT, confirmation).await;
         }
         let current = self.assess_job(job)?;
         let is_unchanged = current.reason.is_some() && current.rebuild_indexes == planned.rebuild_indexes;
