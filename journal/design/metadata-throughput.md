@@ -47,7 +47,7 @@ builds had no link-time optimization. Times are µs per file.
 | Keep a released handle for some milliseconds | Another mount's open would find a writer, and take the slow path for shared files. Releases instead wait only for the next message |
 | One slot for a batch | Withdrawal and retries are per call. With 6,000 mounts most batches are short anyway |
 | Ask the leader only about copies and late writes | It needs a hook in each path that stores data. A server instead remembers the IDs that the log will report, at 9 bytes each. The leader is asked once for each new file on each server |
-| Huge pages for the heap | [Measured earlier](../metadata-storage.md) at 7% |
+| Huge pages for the heap | [Measured earlier](metadata-storage.md) at 7% |
 
 ## What remains
 

@@ -7,7 +7,7 @@
 **Cause.** A task watches each [protected block](request-boundaries.md), and ends the protection when the caller's count of write
 calls has changed. The next request aborts that task, but an abort takes effect only at an `await`. A task that was preempted
 while it read `/proc` went on to end the protection *at its file offset*, which by then belonged to the thread's next call. The
-[first fix](../read-during-sendfile.md) had had the same fault, and the rewrite of split calls brought it back.
+[first fix](../bugs/split-calls.md#a-read-during-a-sendfile-saw-a-part-of-a-block) had had the same fault, and the rewrite of split calls brought it back.
 
 **Fix.** Each protection has an ID, and its task can end only that one.
 

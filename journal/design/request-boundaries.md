@@ -5,7 +5,7 @@
 The kernel ended a request after 256 pages of the caller's memory, and marks no request as the last one of its call. Any
 request of 256 bytes could therefore have a successor. The mount read `/proc/TID/syscall` for every write, copied long
 calls from the caller's memory, and retained the last block of callers that it could not inspect
-([write-calls.md](../write-calls.md)). Retained bytes had to be added to every size, read and page, and flushed by every
+([write-calls.md](write-calls.md)). Retained bytes had to be added to every size, read and page, and flushed by every
 other call. That took 1,400 lines, and several wrong answers came from them.
 
 ## Making a shorter request final
@@ -51,7 +51,7 @@ were added, and writing the whole block again repaired only the final state. Two
 
 An error of a later request gives a short count, and only the next write returns it. `fuse_direct_io` returns the sum of the
 answered requests if that is not 0, so only writing the whole call in its first request avoids that. That cost 7 to 9% of the rate
-and a third more CPU time ([write-calls.md](../write-calls.md)), and a local file system returns a short count in a full disk too.
+and a third more CPU time ([write-calls.md](write-calls.md)), and a local file system returns a short count in a full disk too.
 
 ## When the caller is inspected
 
@@ -67,7 +67,7 @@ ended counts as such a request; it then gets current data instead of `EIO`.
 
 ## Reads beside a writable mapping
 
-Each read parsed `/proc/TID/maps` while any file of the mount had writable pages ([why](../reads-into-mappings.md)).
+Each read parsed `/proc/TID/maps` while any file of the mount had writable pages ([why](../bugs/kernel-pages.md#bytes-that-read-put-into-a-shared-mapping-were-lost)).
 
 | Option | Outcome |
 |---|---|

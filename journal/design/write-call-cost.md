@@ -12,7 +12,7 @@ The kernel runs one write per file and mount at a time. With 16 ranks and 47,008
 | The future of a write request had 109,248 bytes, and was copied several times. `memmove` took twice the samples of the kernel's copy of the data. Each `async` layer that takes a future as an argument holds it twice | The layers take a pinned reference, or use a combinator. `cargo clippy -- -W clippy::large_futures` shows the sizes |
 | Each request woke another of the eight threads, with cold caches. Switching and waking took 22% of the samples | After 16 consecutive writes of several threads to one file, one thread polls, and the others stand by |
 
-A trial in `journal/shared-writes.md` polled after every write, and slowed separate files down. Here any request for another file ends
+A trial in `journal/design/shared-writes.md` polled after every write, and slowed separate files down. Here any request for another file ends
 the polling. It is on by default, because the file's other writers sleep on its lock, and so leave their cores idle. A single writer
 needs `--busy-poll`.
 

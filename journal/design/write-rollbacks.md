@@ -3,7 +3,7 @@
 ## Problem
 
 After a failed asynchronous write, `fuse_direct_IO` calls `fuse_do_truncate`, which sends a `SETATTR` with the kernel's own size. It
-equals the request of `ftruncate` in every field. The mount had [three rules](../write-calls.md#telling-ftruncate-from-a-rollback) for it:
+equals the request of `ftruncate` in every field. The mount had [three rules](write-calls.md#telling-ftruncate-from-a-rollback) for it:
 
 - A size of at least the file's was applied like `fallocate`. The size query and the allocation were two steps, so an append between them
   was neither cut nor placed after the new end. Since `fallocate` reserves space, a sparse growth also reserved all of its range.

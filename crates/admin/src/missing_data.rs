@@ -2,7 +2,7 @@
 //!
 //! A storage server returns zeros for such data, as for a hole. The backup's survey tells the two apart: a group loses
 //! all extents of a file only by its deletion, and single ranges only by a tombstone above the group's recorded version.
-//! See `journal/namespace-restore.md`.
+//! See `journal/design/namespace-restore.md`.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;

@@ -27,7 +27,7 @@ pub struct ClientOptions {
     /// Buffers the writes to a shared file even if it has readers.
     ///
     /// Each such write otherwise waits for a round trip; with 47,008-byte records the option gains a factor of 4.6
-    /// (`journal/shared-writes.md`). It is off because other clients then see a write only after `sync`, `close` or an
+    /// (`journal/design/shared-writes.md`). It is off because other clients then see a write only after `sync`, `close` or an
     /// unlock, which corrupts the files of programs that order their writes with barriers alone. Turn it on for jobs
     /// whose ranks write disjoint ranges of a file that is being read.
     pub buffer_shared_writes: bool,

@@ -99,7 +99,7 @@ impl StorageClient {
     /// Makes this client get every new map from the map service, and ignore the deltas in refusals.
     ///
     /// It gains nothing, and exists so that benchmarks can show the load that the default avoids; see
-    /// `journal/map-distribution.md`.
+    /// `journal/design/map-distribution.md`.
     pub fn set_always_asks_map_service(&self, is_enabled: bool) {
         self.shared.routing.always_asks_map_service.store(is_enabled, Ordering::Relaxed);
     }

@@ -1,6 +1,6 @@
 //! Finds the connection that is far slower than the client's others, and moves its requests to a new one.
 //!
-//! After packet losses, TCP can stay at a small fraction of the available rate. See `journal/slow-connections.md`.
+//! After packet losses, TCP can stay at a small fraction of the available rate. See `journal/design/slow-connections.md`.
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;

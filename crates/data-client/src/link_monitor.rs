@@ -2,7 +2,7 @@
 //!
 //! A server that reports its queue is not silent. A silent one is usually dead, and a relay does not help with that.
 //! A link therefore gets one only if the relay
-//! has reached the server while a direct probe had no answer. See `journal/partial-partitions.md`.
+//! has reached the server while a direct probe had no answer. See `journal/design/partial-partitions.md`.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

@@ -1,4 +1,4 @@
-//! The requests with which the metadata service shrinks files. See `journal/trim-cost.md`.
+//! The requests with which the metadata service shrinks files. See `journal/design/trim-cost.md`.
 
 use std::collections::BTreeMap;
 use std::pin::pin;

@@ -1,4 +1,4 @@
-//! The offsets at which an `RWF_APPEND` that the mount cannot see can arrive. See `journal/rwf-append-at-stale-size.md`.
+//! The offsets at which an `RWF_APPEND` that the mount cannot see can arrive. See `journal/bugs/uninspected-calls.md`.
 //!
 //! The kernel takes the offset from its size, under the exclusive inode lock. A size that has risen since therefore
 //! remains possible until a request under that lock arrives.

@@ -1,4 +1,4 @@
-//! `copy_file_range` within the mount. See `journal/copy-file-range.md`.
+//! `copy_file_range` within the mount. See `journal/bugs/split-calls.md`.
 //!
 //! After `EOPNOTSUPP`, the kernel copies through its pages and a pipe.
 

@@ -1,7 +1,7 @@
 //! Protects the io_uring operations on a kernel whose direct FUSE I/O does not advance their offset.
 //!
 //! Such a kernel repeats the rest of a short operation at its first offset, and leaves the descriptor's offset unchanged
-//! after an operation at the offset -1. The mount fails both kinds of request. See `journal/io-uring-offsets.md`.
+//! after an operation at the offset -1. The mount fails both kinds of request. See `journal/bugs/uninspected-calls.md`.
 
 pub mod probe;
 mod repetitions;

@@ -41,7 +41,7 @@ pub struct MountOptions {
     pub thread_count: usize,
     /// Whether two of those threads poll while creates are less than 1 ms apart, and one during a single thread's writes.
     ///
-    /// It raises the create rate of an idle node by half (`journal/mount-round-trips.md`). It is off because it takes
+    /// It raises the create rate of an idle node by half (`journal/design/mount-round-trips.md`). It is off because it takes
     /// cores from the application. Turn it on for a node that has 8 idle cores and creates many small files.
     pub busy_poll: bool,
     /// Upper limit of the pages of a caller's memory in one request. With fewer than the default of 4,096, the kernel

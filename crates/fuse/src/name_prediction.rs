@@ -2,7 +2,7 @@
 //!
 //! The commit fails with `EEXIST` if the name exists. The prediction is made only if the call's path is that one name,
 //! and the kernel has just permitted the thread a create in the same directory. No name is ever predicted to exist. See
-//! `journal/mount-round-trips.md`.
+//! `journal/design/mount-round-trips.md`.
 
 use std::time::Instant;
 

@@ -3,7 +3,7 @@
 //! A create holds its directory's lock across three requests, and a write its file's lock. Waking a FUSE thread for each
 //! of them takes longer than answering it, and that thread's caches are cold. During such a period one or two threads
 //! therefore poll. The others wait outside the kernel's queue, where each request would wake one. See
-//! `journal/mount-round-trips.md` and `journal/design/write-call-cost.md`.
+//! `journal/design/mount-round-trips.md` and `journal/design/write-call-cost.md`.
 
 use std::os::fd::OwnedFd;
 use std::sync::OnceLock;

@@ -106,7 +106,7 @@ pub struct MigrationSettings {
     /// Makes backfill compete with clients on equal terms, instead of yielding to them.
     ///
     /// A migration then ends sooner under uninterrupted load. It is off because it slows checkpoints; see
-    /// `journal/migration-pacing.md`. Turn it on to empty a failing server as fast as possible.
+    /// `journal/design/migration-pacing.md`. Turn it on to empty a failing server as fast as possible.
     pub ignores_clients: bool,
 }
 

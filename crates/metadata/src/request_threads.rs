@@ -1,7 +1,7 @@
 //! The threads that serve the connections of clients.
 //!
 //! Unlike the workers of a shared runtime, they wake no other thread for a request, and they can poll. The first one
-//! also proposes and applies small log entries. See `journal/commit-latency.md`.
+//! also proposes and applies small log entries. See `journal/design/commit-latency.md`.
 
 use std::cell::OnceCell;
 use std::sync::Arc;

@@ -3,7 +3,7 @@
 //! Directory entries have random keys, so writing each one to the B-tree would copy one page per entry. Instead, a
 //! transaction appends its changed rows to a journal as one record, and the rows stay in memory. When the journal has
 //! grown, a sweep writes the cached rows to the B-tree in key order, a few with each transaction. Rows that change
-//! often or exist briefly reach the B-tree at most once per sweep. See `journal/metadata-storage.md`.
+//! often or exist briefly reach the B-tree at most once per sweep. See `journal/design/metadata-storage.md`.
 //!
 //! Invariant: replaying the journal over the B-tree gives the current rows.
 

@@ -1,4 +1,4 @@
-//! Orders appends after the calls that have seen a larger file. See `journal/append-lands-below-saved-size.md`.
+//! Orders appends after the calls that have seen a larger file. See `journal/bugs/append-order.md`.
 //!
 //! A file can grow without a record in the group of its former end. An append that chose its offset earlier may still
 //! take effect there, as if it had preceded the growth, unless another call has used the range since.

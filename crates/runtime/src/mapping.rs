@@ -35,7 +35,7 @@ impl Mapping {
     /// Returns two or more mappings of `length` bytes, a multiple of the page size, that share transparent huge pages.
     ///
     /// Direct I/O from huge pages needs one scatter-gather segment per buffer instead of one per page; see
-    /// `journal/write-path.md`.
+    /// `journal/design/write-path.md`.
     pub fn allocate_in_huge_pages(length: usize) -> Vec<Self> {
         let total_bytes = (2 * length).next_multiple_of(HUGE_PAGE_BYTES);
         let mut remainder = Self::allocate(total_bytes + HUGE_PAGE_BYTES);

@@ -1,7 +1,7 @@
 //! Keeps an [`Executor`](crate::Executor)'s thread awake between events that follow each other quickly.
 //!
 //! Waking a sleeping thread takes about 50 µs in a virtual machine, and a commit would do that six times. See
-//! `journal/commit-latency.md`.
+//! `journal/design/commit-latency.md`.
 
 use std::convert::Infallible;
 use std::sync::Arc;

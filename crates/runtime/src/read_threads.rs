@@ -1,7 +1,7 @@
 //! Threads that carry only reads and calls to the metadata service, and tasks that continue on them.
 //!
 //! A busy worker polls its sockets only every 61 tasks, and each task of a write copies megabytes, so a read that
-//! shared the workers waited for several milliseconds at each step. See `journal/read-path.md`.
+//! shared the workers waited for several milliseconds at each step. See `journal/design/read-path.md`.
 
 use std::cell::{Cell, OnceCell};
 use std::sync::{Arc, OnceLock};

@@ -1,6 +1,6 @@
 //! Sends memory pages through a TCP socket by reference, with `vmsplice` and `splice`.
 //!
-//! An ordinary write allocates socket pages and copies into them; see `journal/write-path.md` for the cost.
+//! An ordinary write allocates socket pages and copies into them; see `journal/design/write-path.md` for the cost.
 
 use std::cell::RefCell;
 use std::fs::File;

@@ -35,7 +35,7 @@ pub const MAX_FAILED_TRANSFER_COUNT: u32 = 3;
 /// In a small pool, a server sends records over about this many connections in all.
 ///
 /// TCP divides a congested link among connections, and the records, two thirds of a server's input, compete with the
-/// connections of all clients. See `journal/write-path.md`.
+/// connections of all clients. See `journal/design/write-path.md`.
 const REPLICATION_CONNECTION_COUNT: usize = 32;
 
 /// One incarnation of another storage server.

@@ -2,7 +2,7 @@
 //!
 //! By Little's law, an operation that entered behind `n` bytes and took `latency` shows that `n * target / latency`
 //! bytes can be in flight within the target latency. The window follows that estimate, so it needs no tuning for the
-//! speed of the disk. `journal/migration-pacing.md` has the measurements.
+//! speed of the disk. `journal/design/migration-pacing.md` has the measurements.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

@@ -33,14 +33,14 @@ pub struct StoreOptions {
     /// Whether free segments stay allocated until they are reused, instead of being removed soon.
     ///
     /// Overwriting needs no allocation, which makes a checkpoint that follows a deletion about 40% faster on ext4 (see
-    /// `journal/store.md`). It is off because such segments can take half of the file system's free space for ever.
+    /// `journal/design/store.md`). It is off because such segments can take half of the file system's free space for ever.
     /// Turn it on if the directories have their file systems to themselves.
     pub keep_free_segments: bool,
     /// Limit of the segments that receive new data concurrently, per directory.
     pub writer_count: usize,
     /// Whether large payloads bypass the page cache when they are written, and when they are read for the first time.
     ///
-    /// Turn it off if data is usually read soon after it is written and fits in memory. See `journal/store.md`.
+    /// Turn it off if data is usually read soon after it is written and fits in memory. See `journal/design/store.md`.
     pub use_direct_io: bool,
     /// Time for which a sparse segment is left alone while space is plentiful, since its data may be deleted too.
     pub compaction_delay: Duration,

@@ -84,7 +84,7 @@ fn create_parameters(label: &str, cluster_id: ClusterId) -> Result<CertificatePa
     Ok(parameters)
 }
 
-/// rcgen's default is P-384, whose signatures would dominate the cost of a connection; see `journal/scale.md`.
+/// rcgen's default is P-384, whose signatures would dominate the cost of a connection; see `journal/design/scale.md`.
 fn generate_key() -> Result<KeyPair, rcgen::Error> {
     KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
 }

@@ -21,7 +21,7 @@ pub struct EndpointOptions {
     /// Whether payloads are encrypted. A connection encrypts them if either side sets this option.
     ///
     /// It protects file data from an attacker on the network. The configuration files of a new cluster set it.
-    /// `journal/transport.md` has its cost in processor time.
+    /// `journal/design/transport.md` has its cost in processor time.
     pub encrypt_file_data: bool,
 }
 

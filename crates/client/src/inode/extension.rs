@@ -1,4 +1,4 @@
-//! Unbuffered writes that extend a file without a hole. See `journal/lost-writes.md`.
+//! Unbuffered writes that extend a file without a hole. See `journal/design/lost-writes.md`.
 //!
 //! Invariant: such a write does not survive the loss of the write before it, which would leave zeros in its position.
 //!

@@ -1,4 +1,4 @@
-//! Writes that fail after their calls have returned. See `journal/lost-writes.md`.
+//! Writes that fail after their calls have returned. See `journal/design/lost-writes.md`.
 //!
 //! Invariant: when a call reports the loss of a write under a lease, the file's size does not cover that write, unless
 //! a commit or another client's write does.

@@ -1,4 +1,4 @@
-//! Gets the `Range` leases back after the reads or appends that have ended them. See `journal/design/shared-writes.md`.
+//! Gets the `Range` leases back after the reads or appends that have ended them. See `journal/design/server-claims.md`.
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -1,4 +1,4 @@
-//! What a client knows about a file's size. See `journal/lost-writes.md`.
+//! What a client knows about a file's size. See `journal/design/lost-writes.md`.
 //!
 //! Within one [`Contents`], the size falls only if all members of a group lose a shared write that is not saved. That
 //! takes a new configuration, and so a new epoch. A size that can include such a write is therefore valid for one epoch.

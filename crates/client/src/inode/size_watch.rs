@@ -1,6 +1,6 @@
 //! Gives an external cache the end of each other client's write before that write returns.
 //!
-//! A kernel takes the offset of an append from its own size. See `journal/rwf-append-at-stale-size.md`.
+//! A kernel takes the offset of an append from its own size. See `journal/bugs/uninspected-calls.md`.
 
 use std::sync::Arc;
 use std::time::Duration;

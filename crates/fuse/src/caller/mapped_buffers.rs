@@ -1,4 +1,4 @@
-//! Reads whose buffer is a shared mapping of a file of this mount. See `journal/reads-into-mappings.md`.
+//! Reads whose buffer is a shared mapping of a file of this mount. See `journal/bugs/kernel-pages.md`.
 //!
 //! The kernel pins the buffer's pages before the request, and fills them at the reply. An invalidation in between removes
 //! them from the page cache, so the bytes would be lost. The mount therefore also stores them through the caller's mapping.

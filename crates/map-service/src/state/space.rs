@@ -1,7 +1,7 @@
 //! What follows from the servers' space: their weights, the replacement of full ones, and the pool's capacity.
 //!
 //! Weights also set the write load, so they stay as configured while space allows. The planner gets lower ones for the
-//! servers that could not hold their share of the current data and some growth. See `journal/unequal-servers.md`.
+//! servers that could not hold their share of the current data and some growth. See `journal/design/unequal-servers.md`.
 
 use std::collections::{BTreeMap, BTreeSet};
 

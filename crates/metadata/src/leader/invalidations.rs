@@ -1,4 +1,4 @@
-//! Tells the sessions that have a file open of another session's save. See `journal/save-invalidation.md`.
+//! Tells the sessions that have a file open of another session's save. See `journal/design/save-invalidation.md`.
 //!
 //! A session has at most one unconfirmed notification for each file. The saves during it share the next one. A save
 //! examines only the sessions that it can concern.

@@ -1,4 +1,4 @@
-//! Names the grantors of [claims](epochfs_protocol::claims), and relays their recalls. See `journal/design/shared-writes.md`.
+//! Names the grantors of [claims](epochfs_protocol::claims), and relays their recalls. See `journal/design/server-claims.md`.
 //!
 //! Invariant: all sessions that use claims on a file use the same grantors. Those are not replicated, so a new leader
 //! treats every session with a `Range` lease as a user of unknown ones.

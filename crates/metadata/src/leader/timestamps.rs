@@ -2,7 +2,7 @@
 //!
 //! The leader exchanges timestamps with the file's writers twice. Before the call is applied, it learns the timestamps
 //! of their writes, so that the new change time exceeds them. Afterwards they learn that change time, so that the
-//! timestamps of their next writes exceed it. See `journal/file-times.md`.
+//! timestamps of their next writes exceed it. See `journal/design/file-times.md`.
 //!
 //! A call that sets a setuid or setgid bit uses the same exchange, which makes the writers check the mode again.
 
