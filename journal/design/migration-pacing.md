@@ -124,3 +124,11 @@ preference would take half of the pool from a restart read while the pool is bei
 One of 13 changes stalled a write for 0.91 s. It was the first change of its run, as was a stall of 1.4 s in an earlier
 run, so the new server's first connections are a likely cause; neither was traced. A server that loses only its data
 network is first excluded as slow, after 2 to 2.5 s, which leaves no margin for the target.
+
+## A backfill without payload bytes had no deadline
+
+A drain in the fault test stayed at `0 B left, 3 groups` for over two minutes, on an overloaded machine. The schedule compared
+fetched bytes with a fraction of all bytes. A member that lacks only descriptors and tombstones has 0 of both, so it was never
+late, and waited for an idle moment. Those became rare when a server began to count as busy for 1 s after a write while the pool
+is busy. The schedule now counts at least one byte. The cause was found by reading and is shown by a unit test; the stall itself
+was not reproduced.

@@ -103,7 +103,8 @@ impl State {
         self.progress[fetch.activity as usize].is_some_and(|(start_time, fetched_bytes)| {
             let (first, last) = SCHEDULE_FRACTIONS;
             let scheduled_fraction = ((now - start_time).div_duration_f64(deadline) - first) / (last - first);
-            (fetched_bytes as f64) < scheduled_fraction * (fetched_bytes + fetch.remaining_bytes) as f64
+            // Descriptors and tombstones have no payload bytes, but must also be copied while clients never pause.
+            (fetched_bytes as f64) < scheduled_fraction * (fetched_bytes + fetch.remaining_bytes).max(1) as f64
         })
     }
 
@@ -396,6 +397,17 @@ mod tests {
         assert_eq!(count_competing_fetches(Priority::Migration, late), 10);
         assert_eq!(count_competing_fetches(Priority::Idle, late), 0);
         assert_eq!(count_competing_fetches(Priority::LastCopy, early), 20);
+    }
+
+    #[test]
+    fn migration_without_payload_bytes_falls_behind_its_schedule() {
+        let (start_time, settings) = (Instant::now(), MigrationSettings::default());
+        let mut state = State { progress: [Some((start_time, 0)), None], ..State::default() };
+        state.load.start_write(BUSY_WRITE_BYTES);
+        state.add_credit(2000);
+        let fetch = Fetch { bytes: 0, remaining_bytes: 0, ..MIGRATION };
+        assert_eq!(state.admit_fetch(&fetch, &settings, start_time), Admission::Wait);
+        assert_eq!(state.admit_fetch(&fetch, &settings, start_time + settings.deadline / 2), Admission::Compete);
     }
 
     #[tokio::test(start_paused = true)]
