@@ -64,10 +64,18 @@ fn has_synced_copy(cluster: &Cluster, map: &ClusterMap, node: &Node, data: &Save
     // A member can also have the bytes in a fragment.
     let is_coded = node.find_newest_extent(address).is_some_and(|(_, descriptor)| descriptor.is_some());
     (!is_coded && node.has_synced_bytes(&data.bytes))
-        || node.find_descriptor(address).is_some_and(|descriptor| {
-            node.has_synced_bytes(&postcard::to_vec(&descriptor).expect("a descriptor can be encoded"))
-                && has_synced_fragment(cluster, map, &descriptor, data)
-        })
+        || find_synced_descriptor(node, address)
+            .is_some_and(|descriptor| has_synced_fragment(cluster, map, &descriptor, data))
+}
+
+/// Returns the newest synced descriptor of the newest coded write at `address`. A rebuild may have an unsynced one.
+fn find_synced_descriptor(node: &Node, address: ByteAddress) -> Option<Arc<Descriptor>> {
+    let descriptors = node.list_descriptors(address);
+    let newest_key = descriptors.first()?.get_fragment_key(0);
+    descriptors
+        .into_iter()
+        .filter(|descriptor| descriptor.get_fragment_key(0) == newest_key)
+        .find(|descriptor| node.has_synced_bytes(&postcard::to_vec(descriptor).expect("a descriptor can be encoded")))
 }
 
 /// Returns whether the data fragment of `descriptor` in which `data` starts has those bytes on its holder's disks.
