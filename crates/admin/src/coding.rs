@@ -25,8 +25,6 @@ pub struct CodingView {
     pub damaged_file_count: u64,
     pub unreported_group_count: u32,
     pub is_conversion_complete: bool,
-    pub repair_reserve_bytes: u64,
-    pub lacks_conversion_room: bool,
 }
 
 impl From<&CodingStatus> for CodingView {
@@ -45,8 +43,6 @@ impl From<&CodingStatus> for CodingView {
             damaged_file_count: status.damaged_file_count,
             unreported_group_count: status.unreported_group_count,
             is_conversion_complete: status.is_conversion_complete,
-            repair_reserve_bytes: status.repair_reserve_bytes,
-            lacks_conversion_room: status.lacks_conversion_room,
         }
     }
 }

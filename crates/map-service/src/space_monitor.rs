@@ -60,9 +60,6 @@ impl SpaceMonitor {
             is_shortage_temporary: self.exhausted_count < EXHAUSTED_EVALUATION_COUNT,
             is_migration_urgent: space.is_release_awaited(),
             write_reserve_permille: (peak_permille / 2).min(MAX_WRITE_RESERVE_PERMILLE),
-            has_unreserved_data: space.has_unreserved_data(),
-            has_conversion_room: space.has_unreserved_data() && space.has_conversion_room(),
-            drain_reserve_permille: space.estimate_drain_permille(&state.map.servers),
         };
         let needs_balancing = self.unbalanced_count == UNBALANCED_EVALUATION_COUNT;
         SpaceDecisions { full_ids: self.list_full_servers(), needs_balancing, policy }

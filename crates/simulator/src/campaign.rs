@@ -124,12 +124,6 @@ pub const SAFEGUARDS: &[Safeguard] = &[
     Safeguard::AllocationCheck,
     Safeguard::WithheldSpace,
     Safeguard::ReservationRelease,
-    Safeguard::ExactReservationRelease,
-    Safeguard::HolderReplacement,
-    Safeguard::BackfillBeforeConversion,
-    Safeguard::RepairReserve,
-    Safeguard::ConversionRoom,
-    Safeguard::DrainReservation,
     Safeguard::RefusedGroupReturn,
 ];
 

@@ -91,9 +91,7 @@ async fn read_after_two_losses(cluster: &Cluster, workloads: &Workloads) {
 
 /// Converts all coded data. Unless a policy keeps some, it waits until no fragment is left, not even an uncommitted one.
 async fn convert_all_data(injector: &Injector) {
-    if !injector.operator.try_request_conversion().await {
-        return;
-    }
+    injector.operator.request_conversion().await;
     let is_finished = |status: CodingStatus| {
         status.is_conversion_complete && (status.fragment_bytes == 0 || status.permanent_bytes > 0)
     };

@@ -19,7 +19,6 @@ mod backfill;
 mod backfill_reservations;
 mod claims;
 mod coded;
-mod coded_space;
 mod confirmation;
 mod coordinator;
 mod deletion;

@@ -87,12 +87,6 @@ pub fn describe_coded_data(coding: &CodingView) -> String {
     if coding.due_bytes > 0 {
         text += &format!("; {due} is due for three copies or other holders");
     }
-    if coding.lacks_conversion_room && coding.coded_bytes > 0 {
-        text += "; it stays coded until a quarter of the pool is free";
-    }
-    if coding.repair_reserve_bytes > 0 {
-        text += &format!("; the servers keep {} free for repairs", format_bytes(coding.repair_reserve_bytes));
-    }
     if coding.unreported_group_count > 0 {
         text += &format!("; {} groups have no current report", coding.unreported_group_count);
     }

@@ -25,7 +25,6 @@ mod skipped_members;
 mod space;
 #[cfg(test)]
 pub(crate) mod tests;
-mod unreserved_space;
 mod update;
 
 use std::collections::{BTreeMap, VecDeque};

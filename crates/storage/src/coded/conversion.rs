@@ -26,7 +26,7 @@ use crate::holder::Holder;
 use crate::node::{CALL_TIMEOUT, HOLD_TIMEOUT, Node};
 use crate::pacer::{Activity, Fetch, POLL_INTERVAL, Priority};
 use crate::peer::Peer;
-use crate::space::{Reservation, Space, reserve_peer_space};
+use crate::space::{Reservation, reserve_peer_space};
 use crate::transfer::Fetcher;
 use crate::transfer_source::TransferSource;
 
@@ -43,7 +43,6 @@ pub(super) struct Job {
 /// Runs the conversions of the groups whose primary is this server.
 pub struct Converter {
     pub(super) node: Arc<Node>,
-    pub(super) space: Arc<Space>,
     pub(super) replicator: Arc<Replicator>,
     deleter: Arc<Deleter>,
     fetcher: Arc<Fetcher>,
@@ -57,7 +56,7 @@ pub struct Converter {
 
 impl Converter {
     pub fn new(
-        space: &Arc<Space>,
+        node: &Arc<Node>,
         replicator: &Arc<Replicator>,
         deleter: &Arc<Deleter>,
         fetcher: &Arc<Fetcher>,
@@ -66,8 +65,7 @@ impl Converter {
         budget_bytes: usize,
     ) -> Arc<Self> {
         Arc::new(Self {
-            node: space.node.clone(),
-            space: space.clone(),
+            node: node.clone(),
             replicator: replicator.clone(),
             deleter: deleter.clone(),
             fetcher: fetcher.clone(),
@@ -318,7 +316,7 @@ impl Converter {
         Ok((active, peers))
     }
 
-    /// Reserves `bytes` on the other members on which the descriptor may not have reserved them.
+    /// Reserves `bytes` on the other members that may lack the descriptor, which has reserved them on the rest.
     pub(super) async fn reserve_member_space(
         &self,
         job: &Job,
@@ -330,10 +328,6 @@ impl Converter {
             Some(ConversionReason::NoRedundancy | ConversionReason::BlockedWrite) => HoldPurpose::UrgentConversion,
             _ => HoldPurpose::Conversion,
         };
-        if self.space.get_coded_space().has_unreserved_members() {
-            let hold = self.space.try_hold_conversion_space(&peers, bytes, purpose == HoldPurpose::UrgentConversion);
-            return hold.await.ok_or(Interruption::NoSpace);
-        }
         if let Ok(reservations) = reserve_peer_space(&peers, needs_space, bytes, purpose).await {
             return Ok(reservations);
         }

@@ -8,7 +8,7 @@ use epochfs_protocol::coding::{InventoryEntry, RequestInventory, SpaceNeed, Subm
 use epochfs_protocol::peer::PeerRefusal;
 use epochfs_runtime::{Batcher, Safeguard, is_safeguard_enabled, record_coverage};
 use epochfs_store::FragmentInfo;
-use epochfs_types::{FragmentKey, GroupIndex, MAX_EXTENT_BYTES, ServerId};
+use epochfs_types::{FragmentKey, GroupIndex, ServerId};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
@@ -123,9 +123,7 @@ impl InventorySender {
             Some(SpaceNeed::BlockedWrite) => POLL_INTERVAL,
             Some(SpaceNeed::RefusedPuts) => self.intervals.request_interval,
             // No primary asks for an inventory if its predecessor has converted the extent.
-            None if !self.is_in_service() || !self.space.has_fragment_space(MAX_EXTENT_BYTES) => {
-                self.intervals.request_interval
-            }
+            None if !self.is_in_service() => self.intervals.request_interval,
             None => self.intervals.inventory_interval,
         }
     }
@@ -183,8 +181,7 @@ impl InventorySender {
         let (holder, space_need) = (self.node.identity, self.space.get_fragment_space_need());
         let view = self.node.follower.get_view().clone();
         // A release fences its write, which may still be committed with a spare while this holder is draining.
-        let refuses_puts = space_need.is_some() && !self.space.has_fragment_space(0);
-        let offers_all = refuses_puts || space_need == Some(SpaceNeed::BlockedWrite) || !self.is_in_service();
+        let offers_all = space_need.is_some() || !self.is_in_service();
         let create_entry = |FragmentInfo { key, is_corrupt, put_time, .. }| InventoryEntry {
             key,
             is_corrupt,
