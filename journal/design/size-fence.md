@@ -40,6 +40,21 @@ file, and a `SEEK_END` two.
 I first kept the fence within the bounds of the kernel's size. Every uninspected write beyond the end then looked like a possible append, so the
 bounds omit it.
 
+## Finding the appender's descriptor
+
+The first version searched all processes, newest first, and gave up after 0.5 s. `test_calls_during_a_fence_...` then failed 4 of 100 runs at
+load 600. Its appender is older than the cluster's nodes, so the search read all of their descriptors first, and the fence was raised before the
+barrier had started. The append got `EINTR`. Newer processes with 400,000 descriptors cause the same on an idle machine.
+
+| Option | Outcome |
+|---|---|
+| A longer or earlier search | Not built. Its cost still grows with the machine's processes, and the fence must not be late |
+| `open_by_handle_at` | It needs an open directory of the mount, which a stopped mount cannot grant. One that is kept open makes `umount` fail |
+| The slot names the last thread that has opened or appended | Chosen. The guard reads one directory, and searches all others only if that thread has ended |
+
+For that directory, the timeout counts only the time in which the searching thread sleeps. The guard also waits until `/proc` shows the
+barrier inside `removexattr`, instead of assuming that after 100 ms.
+
 ## What remains
 
 A dirty page stays readable while its invalidation waits for the write: `sendfile` takes no page lock. Such a last page cannot be fenced either,

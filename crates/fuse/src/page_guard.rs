@@ -5,6 +5,7 @@
 //!
 //! Invariant: before a page is cached, the shared table has its inode and its offset, and counts its read.
 
+mod inode_locks;
 mod page_dropper;
 mod schedule;
 mod size_fence;

@@ -69,6 +69,11 @@ impl PendingReplies {
     }
 }
 
+/// Returns whether `thread_id` is seen running, or waiting for a processor.
+pub fn is_runnable(thread_id: u32) -> bool {
+    matches!(read_scheduling_state(thread_id), Some((SchedulingState::Runnable, _)))
+}
+
 /// Returns the state of `thread_id`, and its CPU time in clock ticks. It needs no permission to trace the thread.
 fn read_scheduling_state(thread_id: u32) -> Option<(SchedulingState, u64)> {
     let text = std::fs::read(find_task_path(thread_id, "stat")?).ok()?;

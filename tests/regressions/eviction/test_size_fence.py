@@ -3,6 +3,7 @@
 import ctypes
 import mmap
 import os
+import resource
 import signal
 import sys
 from concurrent.futures import ThreadPoolExecutor, wait
@@ -11,7 +12,7 @@ import pytest
 from harness.cluster import get_mount_path, list_names, signal_nodes, start_cluster
 from harness.environment import KIB
 from harness.files import write_file
-from harness.processes import wait_until
+from harness.processes import start_process, wait_until
 
 FILE_BYTES, READ_TIMEOUT_SECONDS = 10_000, 2
 LIBC = ctypes.CDLL(None)
@@ -83,3 +84,30 @@ def test_calls_during_a_fence_return_the_files_size_after_a_renewal(roles):
     assert send_range(log_descriptor, 0) == b"firstsecond"
     assert mapping[-1:] == b"a"
     wait_until(lambda: get_kernel_size(descriptor) == FILE_BYTES, 60, "the removal of the fence")
+
+
+def hold_descriptors(count, notification_descriptor):
+    resource.setrlimit(resource.RLIMIT_NOFILE, (count + 100, count + 100))
+    for _ in range(count):
+        os.dup(notification_descriptor)
+    os.write(notification_descriptor, b"x")
+    signal.pause()
+
+
+def test_append_during_a_fence_succeeds_beside_newer_processes_with_many_descriptors():
+    """A search of those processes would take longer than the page guard can wait."""
+    start_cluster("--servers", 3, "--mounts", 1, "--groups", 4, "--session-timeout", "10s")
+    names, (pipe_output, pipe_input) = list_names("metadata"), os.pipe()
+    pids = [start_process(hold_descriptors, 4000, pipe_input) for _ in range(100)]
+    for _ in pids:
+        os.read(pipe_output, 1)
+    descriptor = os.open(get_mount_path(0, "log"), os.O_RDWR | os.O_CREAT | os.O_APPEND)
+    os.write(descriptor, b"first")
+    signal_nodes(signal.SIGSTOP, names)
+    wait_until(lambda: get_kernel_size(descriptor) > FILE_BYTES, 60, "the fence", interval=0.01)
+    call = ThreadPoolExecutor().submit(write_once, descriptor, b"second")
+    assert not wait([call], READ_TIMEOUT_SECONDS).done
+    for pid in pids:
+        os.kill(pid, signal.SIGKILL)
+    signal_nodes(signal.SIGCONT, names)
+    assert (call.result(), os.lseek(descriptor, 0, os.SEEK_CUR)) == (len(b"second"), len(b"firstsecond"))

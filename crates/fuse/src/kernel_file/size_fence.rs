@@ -13,7 +13,7 @@ use crate::page_guard::{FenceConditions, GuardSlot, GuardTable};
 pub(super) struct FenceState {
     /// It exists from the first open for reading until the last close, with the conditions that the table has.
     slot: Option<(GuardSlot, FenceConditions)>,
-    has_appends: bool,
+    appender_id: Option<u32>,
     is_answering_seek: bool,
     /// The guard's last fence that this inode has taken into account.
     fence_id: u64,
@@ -29,7 +29,7 @@ impl FenceState {
         // The kernel can have forgotten the inode since the guard read its slot.
         let has_former_slot = is_required && table.is_guard_raising();
         let fence_id = if has_former_slot { 0 } else { fence_id };
-        Self { slot: None, has_appends: false, is_answering_seek: false, fence_id, has_former_slot, is_required: false }
+        Self { slot: None, appender_id: None, is_answering_seek: false, fence_id, has_former_slot, is_required: false }
     }
 }
 
@@ -54,14 +54,14 @@ impl KernelFile {
 
     /// Updates the slot after a change of the state.
     pub(super) fn publish_fence_conditions(self: &Arc<Self>, mount: &Arc<MountState>, state: &mut DriverState) {
-        let FenceState { slot, has_appends, is_answering_seek, has_former_slot, .. } = &mut state.fence;
+        let FenceState { slot, appender_id, is_answering_seek, has_former_slot, .. } = &mut state.fence;
         if !state.cache.is_open() {
-            *has_appends = false;
+            *appender_id = None;
             *has_former_slot |= slot.take().is_some();
         } else if let Some((slot, published_conditions)) = slot {
-            let (has_appends, is_answering_seek) = (*has_appends, *is_answering_seek);
+            let (appender_id, is_answering_seek) = (*appender_id, *is_answering_seek);
             let conditions =
-                FenceConditions { has_appends, is_answering_seek, tail_offset: state.cache.find_tail_offset() };
+                FenceConditions { appender_id, is_answering_seek, tail_offset: state.cache.find_tail_offset() };
             if std::mem::replace(published_conditions, conditions) != conditions {
                 slot.set_conditions(conditions);
             }
@@ -78,13 +78,15 @@ impl KernelFile {
     }
 
     /// Call it after the [`Request::Open`] of a descriptor with `flags` has been submitted.
-    pub fn list_for_fence(self: &Arc<Self>, table: &Arc<GuardTable>, flags: OpenFlags) {
+    pub fn list_for_fence(self: &Arc<Self>, table: &Arc<GuardTable>, flags: OpenFlags, thread_id: u32) {
         let state = &mut *self.state.lock();
-        state.fence.has_appends |= flags.0 & libc::O_APPEND != 0;
+        if flags.0 & libc::O_APPEND != 0 {
+            state.fence.appender_id = Some(thread_id);
+        }
         if flags.acc_mode() != OpenAccMode::O_WRONLY && state.fence.slot.is_none() && !state.is_detached {
-            let FenceState { has_appends, is_answering_seek, .. } = state.fence;
+            let FenceState { appender_id, is_answering_seek, .. } = state.fence;
             let conditions =
-                FenceConditions { has_appends, is_answering_seek, tail_offset: state.cache.find_tail_offset() };
+                FenceConditions { appender_id, is_answering_seek, tail_offset: state.cache.find_tail_offset() };
             let slot = table.allocate_slot(self.inode_id);
             slot.set_conditions(conditions);
             state.fence.slot = Some((slot, conditions));
@@ -134,8 +136,8 @@ impl KernelFile {
     }
 
     /// Call it before the reply to a write with `flags`. The next append would otherwise precede the guard's barrier.
-    pub async fn finish_write(self: &Arc<Self>, flags: OpenFlags) {
-        if flags.0 & libc::O_APPEND != 0 && self.update_fence_state(|fence| fence.has_appends = true) {
+    pub async fn finish_write(self: &Arc<Self>, flags: OpenFlags, thread_id: u32) {
+        if flags.0 & libc::O_APPEND != 0 && self.update_fence_state(|fence| fence.appender_id = Some(thread_id)) {
             self.wait_for_fence_removal().await;
         }
     }

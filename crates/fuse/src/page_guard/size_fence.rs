@@ -6,25 +6,19 @@ use std::fs::File;
 use std::io;
 use std::os::fd::AsFd;
 use std::sync::Arc;
-use std::sync::mpsc::channel;
 use std::time::Duration;
 
 use epochfs_client::metadata::InodeId;
 use epochfs_kernel_cache::FENCE_SIZE_BYTES;
 use rustc_hash::FxHashSet;
-use rustix::fs::{AtFlags, Mode, OFlags};
 
+use super::inode_locks::lock_inodes;
 use super::page_dropper::PageDropper;
 use super::table::{FenceConditions, TableContents, TableReader};
-use crate::call_barrier::send_fence_barrier;
-use crate::kernel_calls::start_kernel_call;
 use crate::kernel_notifier::send_null_store;
-use crate::path_descriptors::query_attributes;
 
-/// Time for a caller that has its reply to finish its call, and for a barrier to get its inode lock.
+/// Time for a caller that has its reply to finish its call.
 const SETTLING_TIME: Duration = Duration::from_millis(100);
-/// The search of `/proc` waits at a process that runs `execve` and waits for the mount.
-const SEARCH_TIMEOUT: Duration = Duration::from_millis(500);
 
 pub struct SizeFence {
     device: Arc<File>,
@@ -55,8 +49,8 @@ impl SizeFence {
             return Ok(());
         }
         table.run_fence(self.deadline, |TableContents { device, readable_files: mut files, .. }| {
-            let appended_ids = files.iter().filter(|(_, conditions)| conditions.has_appends).map(|(id, _)| *id);
-            lock_inodes(device, appended_ids.filter(|id| self.locked_ids.insert(*id)).collect());
+            let appender_ids = files.iter().filter_map(|(id, conditions)| Some((*id, conditions.appender_id?)));
+            lock_inodes(device, &appender_ids.filter(|(id, _)| self.locked_ids.insert(*id)).collect());
             std::thread::sleep(SETTLING_TIME);
             let tails = files.iter().filter_map(|(id, conditions)| Some([id.0, conditions.tail_offset?]));
             let stalled_ids = dropper.drop_tails(tails);
@@ -67,36 +61,4 @@ impl SizeFence {
             self.raised_files = files;
         })
     }
-}
-
-/// Starts a barrier on each of `inode_ids` that a visible process has open. It holds the inode lock until the mount has
-/// lowered the size, so that no append takes its offset from the fence.
-fn lock_inodes(device: (u32, u32), mut inode_ids: FxHashSet<InodeId>) {
-    if inode_ids.is_empty() {
-        return;
-    }
-    let (sender, receiver) = channel::<()>();
-    start_kernel_call(move || {
-        let processes = std::fs::read_dir("/proc").into_iter().flatten().flatten();
-        // The processes of a job are newer than most others.
-        for process in Vec::from_iter(processes).into_iter().rev() {
-            for entry in std::fs::read_dir(process.path().join("fd")).into_iter().flatten().flatten() {
-                if let Ok(descriptor) = rustix::fs::open(entry.path(), OFlags::PATH | OFlags::CLOEXEC, Mode::empty())
-                    && let Ok(found) = query_attributes(&descriptor, AtFlags::STATX_DONT_SYNC)
-                    && (found.stx_dev_major, found.stx_dev_minor) == device
-                    && inode_ids.remove(&InodeId(found.stx_ino))
-                {
-                    let sender = sender.clone();
-                    start_kernel_call(move || {
-                        drop(sender);
-                        send_fence_barrier(&descriptor);
-                    });
-                }
-            }
-            if inode_ids.is_empty() {
-                break;
-            }
-        }
-    });
-    receiver.recv_timeout(SEARCH_TIMEOUT).ok();
 }

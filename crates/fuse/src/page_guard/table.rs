@@ -32,7 +32,8 @@ const DEVICE_FIELD: u64 = 2;
 /// The last deadline for which the guard has started a fence. It is the only field that the guard writes.
 const FENCED_DEADLINE_FIELD: u64 = 3;
 
-// A slot has an inode ID, the end offset of its cached pages, these flags, and the tail offset.
+// A slot has an inode ID, the end offset of its cached pages, these flags, and the tail offset. The upper half of the
+// flags is the appender's thread ID.
 const FENCE_FLAG: u64 = 1;
 const APPEND_FLAG: u64 = 2;
 const SEEK_FLAG: u64 = 4;
@@ -40,8 +41,8 @@ const SEEK_FLAG: u64 = 4;
 /// What the guard must know to raise the size of an inode that is open for reading.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct FenceConditions {
-    /// Whether a descriptor has `O_APPEND`.
-    pub has_appends: bool,
+    /// If a descriptor has `O_APPEND`, the thread that has last opened or written such a descriptor.
+    pub appender_id: Option<u32>,
     /// Whether the reply to a `SEEK_END` is being sent. Its caller would return the size of the fence.
     pub is_answering_seek: bool,
     /// The offset from which the pages must be dropped first.
@@ -50,14 +51,14 @@ pub struct FenceConditions {
 
 impl FenceConditions {
     fn encode_slot(self, inode_id: InodeId) -> Slot {
-        let flags =
-            FENCE_FLAG | (APPEND_FLAG * u64::from(self.has_appends)) | (SEEK_FLAG * u64::from(self.is_answering_seek));
+        let append_flags = self.appender_id.map_or(0, |thread_id| u64::from(thread_id) << 32 | APPEND_FLAG);
+        let flags = FENCE_FLAG | append_flags | (SEEK_FLAG * u64::from(self.is_answering_seek));
         [inode_id.0, 0, flags, self.tail_offset.unwrap_or(u64::MAX)]
     }
 
     fn decode_slot([inode_id, _, flags, tail_offset]: Slot) -> Option<(InodeId, Self)> {
         let conditions = Self {
-            has_appends: flags & APPEND_FLAG != 0,
+            appender_id: (flags & APPEND_FLAG != 0).then_some((flags >> 32) as u32),
             is_answering_seek: flags & SEEK_FLAG != 0,
             tail_offset: Some(tail_offset).filter(|offset| *offset != u64::MAX),
         };
