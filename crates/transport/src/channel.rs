@@ -26,6 +26,7 @@ use crate::frame::{Frame, FrameKind, decode_body};
 use crate::liveness::{Activity, CHECK_INTERVAL, KEEPALIVE_INTERVAL, MAX_SILENT_CHECK_COUNT};
 use crate::outbox::Outbox;
 use crate::queue_report::{MIN_REPORT_INTERVAL, QueueReport, ReportBody};
+use crate::socket::Socket;
 use crate::wire::{FrameReader, Wire, yield_after_large_frame};
 use crate::{Payload, TransportError, handshake, handshake_queue, tunnel};
 
@@ -202,7 +203,9 @@ impl ConnectionState {
     }
 
     /// Returns an error when the server, which sends keepalive frames while it has requests, has been silent too long.
-    async fn detect_silence(&self, input: &Activity) -> Result<Infallible, TransportError> {
+    ///
+    /// During the silence the kernel probes the peer of `socket`, so that a machine that has restarted resets it.
+    async fn detect_silence(&self, input: &Activity, socket: Option<Socket>) -> Result<Infallible, TransportError> {
         let mut silent_check_count = 0;
         while silent_check_count < MAX_SILENT_CHECK_COUNT {
             while self.table.lock().unanswered_count == 0 {
@@ -210,7 +213,10 @@ impl ConnectionState {
                 self.first_call_started.notified().await;
             }
             let byte_count = input.get_byte_count();
+            let probed_socket = socket.as_ref().filter(|_| silent_check_count > 0);
+            probed_socket.inspect(|socket| socket.access_stream(|stream| stream.set_frequent_probes(true)));
             tokio::time::sleep(CHECK_INTERVAL).await;
+            probed_socket.inspect(|socket| socket.access_stream(|stream| stream.set_frequent_probes(false)));
             silent_check_count = if input.get_byte_count() == byte_count { silent_check_count + 1 } else { 0 };
         }
         record_coverage("transport_closed_silent_connection");
@@ -255,6 +261,8 @@ impl ConnectionState {
         let version = writer.version;
         self.version.set(version).expect("a connection has one handshake");
         let input = reader.activity.clone();
+        // The path monitor has the peer probed during every call.
+        let unmonitored_socket = path.is_none().then(|| reader.get_socket().clone());
         let path_monitor = path.map(|path| Box::pin(self.monitor_path(path, reader.get_socket().clone(), &input)));
         tokio::select! {
             biased;
@@ -263,7 +271,7 @@ impl ConnectionState {
             }
             result = self.outbox.send_frames(&mut writer) => result,
             result = self.receive_replies(&mut reader, version) => result,
-            result = self.detect_silence(&input) => result,
+            result = self.detect_silence(&input, unmonitored_socket) => result,
             Some(error) = futures::future::OptionFuture::from(path_monitor) => Err(error),
         }
     }

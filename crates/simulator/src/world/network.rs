@@ -45,6 +45,8 @@ struct Socket {
     /// The machine has lost power, so the peer gets no end of stream.
     is_lost: bool,
     is_reset: bool,
+    /// The kernel probes the peer every second.
+    has_frequent_probes: bool,
     /// The next buffer of at least this length that is sent to the socket gets a wrong bit.
     min_corrupted_bytes: Option<usize>,
     /// Nothing that is sent to the socket arrives earlier.
@@ -74,12 +76,23 @@ struct Links {
 }
 
 impl Links {
+    fn is_up(&self, sender: &Name, receiver: &Name) -> bool {
+        let is_partitioned = self.partition_counts.get(&(sender.clone(), receiver.clone())).is_some_and(|&n| n > 0);
+        !is_partitioned && !self.powered_off_machines.contains(receiver)
+    }
+
+    /// Resets `socket` if its probe reaches a machine that has lost the connection.
+    fn deliver_probe(&self, socket: &mut Socket, peer: &Socket) {
+        let is_reachable = || self.is_up(&socket.machine, &peer.machine) && self.is_up(&peer.machine, &socket.machine);
+        if socket.has_frequent_probes && peer.is_lost && is_reachable() {
+            socket.reset();
+        }
+    }
+
     /// Returns when a packet that is sent now arrives, unless the link is down.
     fn draw_arrival_time(&self, world: &World, sender: &Name, receiver: &Name) -> Option<Instant> {
-        let is_partitioned = self.partition_counts.get(&(sender.clone(), receiver.clone())).is_some_and(|&n| n > 0);
         let max_milliseconds = if world.draw_bool(0.05) { 20 + self.max_extra_delay_milliseconds } else { 3 };
-        let is_up = !is_partitioned && !self.powered_off_machines.contains(receiver);
-        is_up.then(|| Instant::now() + world.draw_duration(max_milliseconds))
+        self.is_up(sender, receiver).then(|| Instant::now() + world.draw_duration(max_milliseconds))
     }
 }
 
@@ -166,9 +179,11 @@ impl Network {
     }
 
     pub(super) fn power_on(&self, world: &World, machine: &Name) {
-        let mut state = self.0.lock();
-        state.links.powered_off_machines.remove(machine);
-        for connection in state.connections.values_mut() {
+        let State { links, connections, .. } = &mut *self.0.lock();
+        links.powered_off_machines.remove(machine);
+        for connection in connections.values_mut() {
+            let [caller, server] = connection;
+            links.deliver_probe(caller, server);
             for side in 0..2 {
                 // The machine answers the peer's next retransmission with a reset.
                 let socket = &connection[side];
@@ -303,7 +318,14 @@ impl AsyncRead for SimulatedStream {
     }
 }
 
-impl Stream for SimulatedStream {}
+impl Stream for SimulatedStream {
+    fn set_frequent_probes(&self, is_enabled: bool) {
+        let mut state = self.process.machine.world.network.0.lock();
+        let (links, socket, peer) = state.get_sockets(self.connection_id, self.side);
+        socket.has_frequent_probes = is_enabled;
+        links.deliver_probe(socket, peer);
+    }
+}
 
 impl AsyncWrite for SimulatedStream {
     fn poll_write(self: Pin<&mut Self>, context: &mut Context<'_>, buffer: &[u8]) -> Poll<io::Result<usize>> {

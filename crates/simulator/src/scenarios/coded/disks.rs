@@ -9,14 +9,14 @@ use epochfs_protocol::disks::{DiskChange, DiskReport, DiskState};
 use epochfs_runtime::{Disk, DiskFaults, MemoryDisk};
 use futures::future::{join, join_all};
 use memchr::memmem;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
 use super::{REACTION_TIME, check_range, generate_data, list_names, save_range, use_idle_pool, wait_for_liveness};
 use crate::cluster::Cluster;
 use crate::faults::Injector;
 use crate::node::{Node, NodeKind};
 use crate::scenarios::WARM_UP_TIME;
-use crate::scenarios::stores::{remove_file, use_large_pool};
+use crate::scenarios::stores::{remove_file, require_progress, use_large_pool};
 use crate::settings::Settings;
 use crate::workloads::ActorCounts;
 use crate::workloads::markers::MARKER_PREFIX;
@@ -25,8 +25,6 @@ const READ_ONLY: DiskFaults = DiskFaults { fail_reads: false, fail_writes: true,
 const DEAD: DiskFaults = DiskFaults { fail_reads: true, ..READ_ONLY };
 const HANG_TIMEOUT: Duration = Duration::from_secs(2);
 const REPAIR_TIMEOUT: Duration = Duration::from_secs(90);
-/// A request that is in flight during a power loss and a quick restart can wait for its timeout of 10 s.
-const SAVE_TIMEOUT: Duration = Duration::from_secs(15);
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 const FILE_PATH: &str = "/saved";
 
@@ -112,16 +110,6 @@ async fn fail_and_replace_disk(cluster: &Cluster, node: &Arc<Node>) {
     wait_for_disk(cluster, node, index, |disk| disk.state == DiskState::Active).await;
 }
 
-/// Saves and removes `data` five times, each within [`SAVE_TIMEOUT`].
-async fn require_saves(cluster: &Cluster, data: &[u8]) {
-    for _ in 0..5 {
-        let save = save_range(cluster, "/progress", 0, data);
-        timeout(SAVE_TIMEOUT, save).await.expect("no progress: a write is blocked");
-        remove_file(cluster, "/progress").await;
-        sleep(Duration::from_millis(500)).await;
-    }
-}
-
 /// Under load, a disk fails in each of two servers at a time, and is replaced. No operation fails.
 pub(in crate::scenarios) async fn failed_and_replaced_disks(injector: Arc<Injector>) {
     let cluster = &injector.cluster;
@@ -134,7 +122,7 @@ pub(in crate::scenarios) async fn failed_and_replaced_disks(injector: Arc<Inject
         // The survey of the disks cannot tell which losses a server has noticed.
         nodes.iter().for_each(|node| node.has_corrupt_disk.store(true, Ordering::Relaxed));
         let failures = join_all(nodes.iter().map(|node| fail_and_replace_disk(cluster, node)));
-        join(failures, require_saves(cluster, &data[..1 << 20])).await;
+        join(failures, require_progress(cluster, REACTION_TIME)).await;
         check_range(cluster, FILE_PATH, 0, &data).await;
     }
     remove_file(cluster, FILE_PATH).await;
