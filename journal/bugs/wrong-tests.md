@@ -105,3 +105,14 @@ at a load average above 100. Nothing was changed.
 | [A file shorter than its model in a full pool](../design/fault-test.md#a-second-recorder) | 7,865 sequential writes, appends, truncations and truncating opens on three mounts, half of them beside another open descriptor. A random mount read the file after each | All 5,732 successful calls matched the model. The 2,133 with `ENOSPC` kept the saved size, and the saved bytes outside their range | The model counted a failed write. 1,585 of the 1,608 writes that succeeded and whose `fsync` failed left the file shorter than they would have made it, which the guarantees allow |
 | [A mixed block](../design/write-calls.md) | Two mounts overwrote 3 MiB from unaligned buffers 2,310 times, and a third read it 2,869 times. Then 1,693 writes and 2,296 reads, with the writers outside their mounts' PID namespaces | No mixed block | The timeout of 200 ms or the size test of a first version. Both were replaced |
 | [`concurrent_appends_keep_every_line`](../design/lost-writes.md#the-append-test-that-failed-once) | 100 runs | No failure | A size query on a map without active groups. `appends_that_start_before_the_groups_are_active_keep_every_line` tests its fix |
+
+## Three cases depended on the machine's load
+
+| Case | Cause | Change |
+|---|---|---|
+| `test_missed_changes_fill_member_disk[True]`, an expected failure that once did not fail | The leader usually still had the log, in which the removals precede the new files. The follower's files also had between 10 and 110 MiB of free pages. It could therefore acknowledge the whole log before its state met `ENOSPC`, or even catch up. This is inferred: six further runs all failed, five of them in the log | The case waits until the leader has purged the missed entries, and the old and new values together exceed the whole disk |
+| `test_rename_succeeds_twice.py` | 500 rounds had 200 s in all. They took 13 to 47 s at a load average of 200, and 28 to 104 s at 900. A worker's exception would also have looked like that timeout | The wait ends after 60 s without a rename, or with the exit code of a worker |
+| `test_replay_exceeds_record_limit` | The updates had 150 s and the replay 60 s, of which they took 28 s and 15 s at a load average of 600 | The waits end after 60 s without a log entry, or without a second of the member's CPU time |
+
+The known issue of the first case remains. A follower could discard its state before a snapshot that does not fit, but it would then be a
+new member. That was not built, because it deletes a voter's log without an operator, also when another program has filled the disk.

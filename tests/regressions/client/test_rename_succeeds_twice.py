@@ -4,6 +4,7 @@ CONTROL=1 leaves the trigger out.
 """
 
 import collections
+import itertools
 import multiprocessing
 import os
 import random
@@ -13,12 +14,13 @@ import pytest
 from harness.cluster import get_mount_point, start_cluster
 from harness.environment import IS_CONTROL
 from harness.operations import mount_outside_pid_namespace
+from harness.processes import poll_while_progressing
 
 FILE_COUNT = 500
 
 
 def claim_jobs(directory, barrier, results, creates_targets, opens_sources):
-    claimed = []
+    """Sets each element of `results` to whether this worker has renamed the file of that index."""
     for index in range(FILE_COUNT):
         if creates_targets:
             open(f"{directory}/running/{index}", "a").close()
@@ -27,12 +29,11 @@ def claim_jobs(directory, barrier, results, creates_targets, opens_sources):
         time.sleep(random.random() * 0.002)
         try:
             os.rename(f"{directory}/pending/{index}", f"{directory}/running/{index}")
-            claimed.append(index)
+            results[index] = True
         except FileNotFoundError:
-            pass
+            results[index] = False
         if opens_sources:
             os.close(descriptor)
-    results.put(claimed)
 
 
 def test_rename_succeeds_twice():
@@ -87,12 +88,21 @@ def check_claims(mount_points, creates_targets=False, opens_sources=False):
         open(f"{mount_points[0]}/pending/{index}", "x").close()
 
     # Each worker renames each file. Its first rename removes the source, so the others must get ENOENT.
-    barrier, results = multiprocessing.Barrier(len(mount_points)), multiprocessing.Queue()
-    for mount_point in mount_points:
-        multiprocessing.Process(
-            target=claim_jobs, args=(mount_point, barrier, results, creates_targets, opens_sources), daemon=True
-        ).start()
-    success_counts = collections.Counter(index for _ in mount_points for index in results.get(timeout=200))
+    barrier, workers = multiprocessing.Barrier(len(mount_points)), []
+    results = [multiprocessing.RawArray("b", [-1] * FILE_COUNT) for _ in mount_points]
+    for mount_point, worker_results in zip(mount_points, results):
+        arguments = (mount_point, barrier, worker_results, creates_targets, opens_sources)
+        workers.append(multiprocessing.Process(target=claim_jobs, args=arguments, daemon=True))
+        workers[-1].start()
+
+    def list_exit_codes():
+        return [worker.exitcode for worker in workers]
+
+    poll_while_progressing(
+        lambda: any(list_exit_codes()) or None not in list_exit_codes(), lambda: list(itertools.chain(*results))
+    )
+    assert list_exit_codes() == [0] * len(workers), f"the workers have the exit codes {list_exit_codes()}"
+    success_counts = collections.Counter(index for row in results for index in range(FILE_COUNT) if row[index])
     assert len(success_counts) == FILE_COUNT and not os.listdir(f"{mount_points[0]}/pending")
     duplicate_count = sum(count > 1 for count in success_counts.values())
     assert duplicate_count == 0, f"{duplicate_count} of {FILE_COUNT} files were renamed successfully more than once"

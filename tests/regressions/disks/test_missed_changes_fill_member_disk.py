@@ -1,14 +1,16 @@
 """A follower misses more changes than fit twice into its free space, although the new state fits its disk.
 
-With `replaces_files`, they do not even fit once beside its old state. With CONTROL=1, its disk is large.
+With `replaces_files`, it needs a snapshot that does not fit beside its old state. With CONTROL=1, its disk is large.
 """
 
+import contextlib
 import os
 import shutil
 import signal
 
 import pytest
 from harness.cluster import (
+    find_leader,
     get_mount_path,
     get_pid,
     list_members,
@@ -23,7 +25,8 @@ from harness.cluster import (
 from harness.disks import get_free_bytes, mount_small_file_system
 from harness.environment import CLUSTER_DIRECTORY, IS_CONTROL, MIB
 from harness.files import write_file
-from harness.processes import poll_until, run_program, start_process, wait_until
+from harness.metrics import sum_node_metric
+from harness.processes import Call, poll_until, run_program, start_process, wait_until
 
 WORKER_COUNT = 12
 VALUE_BYTES = 60_000
@@ -49,6 +52,19 @@ def is_member_current(name):
     return any(row["name"] == name and row["missing_entry_count"] == 0 for row in list_members("metadata"))
 
 
+def send_refused_changes(directory):
+    for _ in range(20):
+        with contextlib.suppress(OSError):
+            os.setxattr(directory, "user.missing", bytes(VALUE_BYTES), os.XATTR_REPLACE)
+
+
+def grow_log_until_purged(entry_count):
+    """Appends refused changes until the leader lacks the entry after the first `entry_count`."""
+    while sum_node_metric(find_leader("metadata"), "epochfs_raft_purged_entries") <= entry_count:
+        for call in [Call(send_refused_changes, get_mount_path(0, f"new/{index}")) for index in range(WORKER_COUNT)]:
+            call.join()
+
+
 @pytest.mark.parametrize("replaces_files", [False, pytest.param(True, marks=pytest.mark.xfail(reason="known issue"))])
 def test_missed_changes_fill_member_disk(replaces_files):
     start_cluster("--servers", 3, "--mounts", 1, "--groups", 4)
@@ -64,13 +80,18 @@ def test_missed_changes_fill_member_disk(replaces_files):
         create_tree("old", changed_bytes)
         wait_until(lambda: is_member_current(follower), 90, f"the state of {follower}")
     stop_nodes([follower], signal.SIGTERM)
-    if replaces_files:
-        shutil.rmtree(get_mount_path(0, "old"))
-    create_tree("new", changed_bytes)
     # The member can also use its reserve.
-    usable_bytes = get_free_bytes(directory) + os.path.getsize(f"{directory}/raft-reserve")
+    size = DISK_BYTES - get_free_bytes(directory) - os.path.getsize(f"{directory}/raft-reserve") + free_bytes
+    if replaces_files:
+        entry_count = sum_node_metric(find_leader("metadata"), "epochfs_raft_appended_entries")
+        shutil.rmtree(get_mount_path(0, "old"))
+        # The old and the new values exceed the disk together, also if the follower reuses all of its free pages.
+        create_tree("new", size - changed_bytes + 10 * MIB)
+        # From the log, it could apply the removals first.
+        grow_log_until_purged(entry_count)
+    else:
+        create_tree("new", changed_bytes)
     if not IS_CONTROL:
-        size = DISK_BYTES - usable_bytes + free_bytes
         run_program("mount", "-o", f"remount,size={size}", directory)
     serve_node("metadata", follower)
     timeout = 20 if replaces_files else 180

@@ -33,6 +33,14 @@ def wait_until(predicate, timeout, description, interval=0.1):
     return result
 
 
+def poll_while_progressing(predicate, read_progress, timeout=60):
+    """Like `poll_until`, but `timeout` restarts as long as the result of `read_progress` changes."""
+    while True:
+        progress = read_progress()
+        if (result := poll_until(predicate, timeout)) or read_progress() == progress:
+            return result
+
+
 def run_program(*arguments, check=True, timeout=120):
     """Returns the CompletedProcess. Its output goes through files, because a daemon would keep a pipe open."""
     command = list(map(str, arguments))

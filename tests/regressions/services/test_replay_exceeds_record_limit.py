@@ -12,7 +12,6 @@ import os
 import signal
 import struct
 import time
-import urllib.request
 
 import pytest
 from harness.cluster import (
@@ -27,7 +26,8 @@ from harness.cluster import (
     stop_nodes,
 )
 from harness.environment import GIB, IS_CONTROL, MIB
-from harness.processes import Call
+from harness.metrics import sum_node_metric
+from harness.processes import Call, poll_while_progressing
 
 # With 56 files, all updates are in the same 4 MiB batch of the replay.
 THREAD_COUNT, UPDATE_COUNT = 56, 12880
@@ -43,14 +43,13 @@ def update_attribute(path, update_count):
 
 
 def count_log_entries(name):
-    with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(
-        f"http://{get_node(name)['metrics_address']}/metrics"
-    ) as reply:
-        return next(
-            int(line.split()[-1])
-            for line in reply.read().decode().splitlines()
-            if line.startswith("epochfs_raft_applied_entries")
-        )
+    return int(sum_node_metric(name, "epochfs_raft_applied_entries"))
+
+
+def read_processor_seconds(process):
+    """Returns the CPU time of `process` in whole seconds. An idle member needs minutes for one."""
+    with open(f"/proc/{process.pid}/stat") as file:
+        return sum(map(int, file.read().rsplit(")", 1)[1].split()[11:13])) // os.sysconf("SC_CLK_TCK")
 
 
 def monitor_memory(process, memory_samples):
@@ -61,6 +60,14 @@ def monitor_memory(process, memory_samples):
         if memory_samples[-1] > MEMORY_LIMIT_MIB:
             process.kill()
         time.sleep(0.02)
+
+
+def wait_for_replay(process, read_call):
+    """Returns when `process` has exited, `read_call` has ended, or `process` has been idle for a minute."""
+    poll_while_progressing(
+        lambda: process.poll() is not None or not read_call.is_alive(),
+        lambda: process.poll() is None and read_processor_seconds(process),
+    )
 
 
 @pytest.mark.skipif(
@@ -80,8 +87,10 @@ def test_replay_exceeds_record_limit():
         for index in range(4):
             os.setxattr(path, f"user.large-{index}", os.urandom(VALUE_BYTES))
     start_time, update_count = time.monotonic(), UPDATE_COUNT // THREAD_COUNT
-    for call in [Call(update_attribute, path, update_count) for path in paths]:
-        assert call.wait_for_end(150) and not (call.error), (
+    calls = [Call(update_attribute, path, update_count) for path in paths]
+    poll_while_progressing(lambda: not any(call.is_alive() for call in calls), lambda: count_log_entries(member))
+    for call in calls:
+        assert call.wait_for_end(0) and not call.error, (
             f"an update {call.describe_outcome()}; {read_log(member)[-400:]}"
         )
     print(f"{update_count * THREAD_COUNT} updates took {time.monotonic() - start_time:.1f} s")
@@ -90,15 +99,10 @@ def test_replay_exceeds_record_limit():
     stop_nodes([member])
     failure_count = 0
     for start_index in range(1, START_COUNT + 1):
-        process, deadline, memory_samples = (
-            serve_node("metadata", member, "--default-worker-threads", "2"),
-            time.monotonic() + 60,
-            [0],
-        )
+        process, memory_samples = serve_node("metadata", member, "--default-worker-threads", "2"), [0]
         monitor_call = Call(monitor_memory, process, memory_samples)
         read_call = Call(lambda: struct.unpack("q", os.getxattr(paths[-1], "user.counter"))[0])
-        while process.poll() is None and time.monotonic() < deadline and not read_call.wait_for_end(0.2):
-            pass
+        wait_for_replay(process, read_call)
         # The member can answer for a moment before its first transaction fails.
         monitor_call.wait_for_end(10)
         print(
