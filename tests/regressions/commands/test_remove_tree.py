@@ -2,7 +2,6 @@
 
 import json
 import os
-import shutil
 
 import pytest
 from harness.access import use_identity
@@ -13,26 +12,11 @@ from harness.cluster import (
     get_mount_point,
     get_status,
     run_epochfs,
-    start_cluster,
     stop_nodes,
 )
-from harness.environment import BINARY, CLUSTER_DIRECTORY, MIB, STATE_DIRECTORY
-from harness.processes import poll_until, run_program
-
-USER_ID, OTHER_ID, GROUP_ID = 1000, 1001, 2000
-USER_BINARY = STATE_DIRECTORY / "epochfs"
-
-
-def start_shared_cluster():
-    start_cluster("--servers", 3, "--mounts", 2, "--groups", 16)
-    shutil.copy(BINARY, USER_BINARY)
-    for directory in (STATE_DIRECTORY, CLUSTER_DIRECTORY):
-        directory.chmod(0o711)
-
-
-def run_as_user(*arguments, groups="--clear-groups"):
-    identity = ("setpriv", f"--reuid={USER_ID}", f"--regid={USER_ID}", groups)
-    return run_program(*identity, "env", "-u", "EPOCHFS_CONFIG", USER_BINARY, *arguments, check=False)
+from harness.environment import MIB, STATE_DIRECTORY
+from harness.processes import poll_until, run_program, wait_until
+from harness.users import GROUP_ID, OTHER_ID, USER_ID, run_as_user, start_shared_cluster
 
 
 def expect_refusal(path, expected_text):
@@ -40,8 +24,16 @@ def expect_refusal(path, expected_text):
     assert result.returncode != 0 and expected_text in result.stderr, f"{path}: {result}"
 
 
+def get_complete_status():
+    """`status` lacks the parts of a service that is electing a leader."""
+    return wait_until(
+        lambda: (status := get_status()).get("servers") and status.get("removal") and status, 60, "a status"
+    )
+
+
 def get_stored_bytes():
-    return sum(server["stored_bytes"] + server["coding"]["fragment_bytes"] for server in get_status()["servers"])
+    servers = get_complete_status()["servers"]
+    return sum(server["stored_bytes"] + server["coding"]["fragment_bytes"] for server in servers)
 
 
 def test_removed_tree_is_gone_on_every_mount():
@@ -70,7 +62,7 @@ def test_removed_tree_is_gone_on_every_mount():
     tree.mkdir()
     assert os.listdir(other_tree) == []
 
-    assert poll_until(lambda: get_status()["removal"]["tree_count"] == 0 and get_stored_bytes() < MIB, 100)
+    assert poll_until(lambda: get_complete_status()["removal"]["tree_count"] == 0 and get_stored_bytes() < MIB, 100)
     os.write(descriptor, b" file")
     assert os.pread(descriptor, 100, 0) == b"open file" and os.fstat(descriptor).st_nlink == 0
     link = get_mount_path(1, "outside/link")
