@@ -105,5 +105,6 @@ fn get_metadata_errno(error: &MetadataError) -> i32 {
         MetadataError::WouldBlock => libc::EAGAIN,
         MetadataError::Deadlock => libc::EDEADLK,
         MetadataError::TooManyLocks => libc::ENOLCK,
+        MetadataError::OpenForWriting => libc::ETXTBSY,
     }
 }

@@ -14,7 +14,7 @@ use crate::{Client, Error};
 
 impl Client {
     /// Returns the session, unless the cluster's feature version lacks `feature_name`.
-    async fn get_upgraded_session(&self, feature_name: &'static str) -> Result<Arc<Session>, Error> {
+    pub(crate) async fn get_upgraded_session(&self, feature_name: &'static str) -> Result<Arc<Session>, Error> {
         let session = self.get_session().await?.session;
         let is_upgraded = *session.feature_version.lock() >= FeatureVersion::V4;
         is_upgraded.then_some(session).ok_or(Error::UpgradeUnfinished(feature_name))

@@ -13,6 +13,7 @@ pub const CAP_DAC_OVERRIDE_MASK: u64 = 1 << 1;
 pub const CAP_DAC_READ_SEARCH_MASK: u64 = 1 << 2;
 pub const CAP_FOWNER_MASK: u64 = 1 << 3;
 pub const CAP_FSETID_MASK: u64 = 1 << 4;
+pub const CAP_LINUX_IMMUTABLE_MASK: u64 = 1 << 9;
 
 /// Returns `None` if the kernel acts for `user_id` in a thread of another user, as io_uring and overlayfs can.
 fn read_status(thread_id: u32, user_id: u32) -> Option<Status> {

@@ -177,6 +177,7 @@ mod tests {
         change_time: Timestamp(0),
         contents: None,
         has_writers: false,
+        is_immutable: false,
         acl_ids: epochfs_client::metadata::AclIds { access: None, default: None },
         allocation: epochfs_client::metadata::Allocation { start_offset: 0, end_offset: 0, unwritten_bytes: 0 },
         minimum_write_timestamp: Timestamp(0),

@@ -231,6 +231,9 @@ impl Routes<'_> {
         self.add_method("get_removal_backlog", |leader, _: GetRemovalBacklog| async move {
             leader.get_removal_backlog().await
         });
+        self.add_method("is_immutable", |leader, request: IsImmutable| async move {
+            leader.query_state(|state| Ok(state.get_committed_attributes(request.inode_id)?.is_immutable)).await
+        });
         self.add_method("get_policy", |leader, request: GetPolicy| async move {
             leader.query_state(|state| state.get_policy(request.inode_id)).await
         });

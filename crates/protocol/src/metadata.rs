@@ -176,6 +176,7 @@ crate::define_methods! {
     671, Client: RecallDetachedTrees => MetadataResponse<()>;
     672, Administrator: GetRemovalBacklog => MetadataResponse<RemovalBacklog>;
     673, Client: GetPolicy => MetadataResponse<EffectivePolicy>;
+    680, Client: IsImmutable => MetadataResponse<bool>;
     674, Server: GetRedundancies => LeaderResponse<Redundancies>;
 }
 

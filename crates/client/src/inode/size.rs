@@ -209,6 +209,7 @@ mod tests {
             has_writers: true,
             acl_ids: Default::default(),
             allocation: Default::default(),
+            is_immutable: false,
         }
     }
 

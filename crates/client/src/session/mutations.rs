@@ -57,6 +57,7 @@ fn is_withdrawable(operation: &Operation) -> bool {
             | RemoveDirectory(..)
             | RemoveTree { .. }
             | SetPolicy { .. }
+            | SetImmutable { .. }
             | Rename { .. }
             | SetExtendedAttribute { .. }
             | RemoveExtendedAttribute { .. }

@@ -85,6 +85,7 @@ impl Leader {
                 | Operation::Deallocate { .. }
                 | Operation::RemoveTree { .. }
                 | Operation::SetPolicy { .. }
+                | Operation::SetImmutable { .. }
         ) || self.get_feature_version() >= FeatureVersion::V4
     }
 

@@ -55,6 +55,7 @@ impl State {
         acl_change: Option<Box<AclChange>>,
     ) -> StateResult<Attributes> {
         let mut inode = self.get_inode(inode_id)?;
+        self.begin_inode_change(inode_id, &inode)?;
         require(!self.may_defer_changes_elsewhere(inode_id, session_id), MetadataError::LeaseHeld)?;
         inode.mark_changed(last_timestamp.map_or(self.now, |timestamp| timestamp.get_next().max(self.now)));
         let changes = DeferredChanges::default().add_changes(changes, inode.change_time);
@@ -91,6 +92,7 @@ impl State {
         must_exist: Option<bool>,
     ) -> StateResult<()> {
         let (inode, mut attributes) = self.read_extended_attributes(inode_id)?;
+        self.begin_inode_change(inode_id, &inode)?;
         match (must_exist, attributes.insert(name, value).is_some()) {
             (Some(true), false) => return Err(MetadataError::NoAttribute.into()),
             (Some(false), true) => return Err(MetadataError::AlreadyExists.into()),
@@ -108,6 +110,7 @@ impl State {
 
     pub(super) fn remove_extended_attribute(&mut self, inode_id: InodeId, name: &[u8]) -> StateResult<()> {
         let (inode, mut attributes) = self.read_extended_attributes(inode_id)?;
+        self.begin_inode_change(inode_id, &inode)?;
         attributes.remove(name).ok_or(MetadataError::NoAttribute)?;
         self.write_extended_attributes(inode_id, inode, &attributes);
         Ok(())

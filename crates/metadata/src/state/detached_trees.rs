@@ -126,7 +126,7 @@ impl State {
         require(bucket.get_target().ok_or(MetadataError::NotFound)? == root_id, MetadataError::StaleInode)?;
         let root = self.get_directory(root_id)?;
         match find_protection(user.as_ref(), &parent, &root) {
-            Some(Protection::StickyParent) => return Err(MetadataError::NotPermitted.into()),
+            Some(Protection::StickyParent | Protection::Immutable) => return Err(MetadataError::NotPermitted.into()),
             Some(_) => return Err(MetadataError::AccessDenied.into()),
             None => {}
         }
@@ -174,7 +174,8 @@ impl State {
         }
         let mut root = self.read_inode(root_id)?;
         let former_entry = get_directory_entry(&root)?;
-        let has_parent = split_failure(self.get_directory(former_entry.parent_id))?.is_ok();
+        let has_parent =
+            split_failure(self.get_directory(former_entry.parent_id))?.is_ok_and(|parent| !parent.is_immutable);
         let parent_id = if has_parent { former_entry.parent_id } else { InodeId::ROOT };
         if !has_parent {
             // The tree leaves the directories that protected it.

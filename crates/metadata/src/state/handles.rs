@@ -229,6 +229,9 @@ impl State {
     pub(super) fn open_inode(&mut self, caller: Caller, inode_id: InodeId, access: Access) -> StateResult<Opened> {
         let mut inode = self.get_inode(inode_id)?;
         let data = inode.get_data()?;
+        if access != Access::Read {
+            self.begin_inode_change(inode_id, &inode)?;
+        }
         match self.get_holder(inode_id, caller.session_id) {
             Ok(holder) => require(holder.handles.len() < MAX_FILE_HANDLE_COUNT, MetadataError::TooManyHandles)?,
             Err(_) => self.check_open_file_limit(caller.session_id)?,

@@ -31,6 +31,9 @@ pub struct Inode {
     /// Only a directory has settings.
     #[serde(with = "epochfs_types::since_v4")]
     pub policy: Policy,
+    /// The flag of `chattr +i`.
+    #[serde(with = "epochfs_types::since_v4")]
+    pub is_immutable: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -88,6 +91,7 @@ impl Inode {
             access_time_set_at: Timestamp::default(),
             parents: ParentCounts::default(),
             policy: Policy::default(),
+            is_immutable: false,
         }
     }
 
@@ -188,6 +192,7 @@ impl State {
             has_writers: open_file.is_some_and(|file| file.summary.has_writer),
             acl_ids: inode.acls.get_ids(),
             allocation: data.map(|data| data.allocation).unwrap_or_default(),
+            is_immutable: inode.is_immutable,
         }
     }
 }

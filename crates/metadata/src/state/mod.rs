@@ -15,6 +15,7 @@ mod detached_trees;
 mod directory;
 mod handles;
 mod holder_index;
+mod immutability;
 mod inode;
 mod keys;
 mod locks;
@@ -133,6 +134,9 @@ struct Header {
     /// See `Redundancies::policy_revision`. It shares the counter of the IDs, so a restore does not repeat it.
     #[serde(with = "epochfs_types::since_v4")]
     policy_revision: u64,
+    /// Number of inodes that have the flag of `chattr +i`.
+    #[serde(with = "epochfs_types::since_v4")]
+    immutable_count: u64,
 }
 
 /// The namespace, the sessions, and their handles and locks.

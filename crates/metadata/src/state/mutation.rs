@@ -175,6 +175,9 @@ impl State {
             }
             Operation::RemoveTree { entry, directory_id, user } => finish(self.detach_tree(&entry, directory_id, user)),
             Operation::SetPolicy { directory_id, changes } => finish(self.set_policy(directory_id, changes)),
+            Operation::SetImmutable { inode_id, is_immutable } => {
+                self.set_immutable(inode_id, is_immutable).map(Outcome::Attributes)
+            }
             Operation::Rename { source, target, mode, user, replaced_id } => {
                 self.check_unmoved(replaced_id, &target)?;
                 finish(self.rename(&source, &target, mode, user.as_ref()))

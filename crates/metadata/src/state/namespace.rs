@@ -75,6 +75,7 @@ impl State {
     ) -> StateResult<(InodeId, Inode)> {
         check_new_node(&node)?;
         bucket.check_vacant()?;
+        self.begin_inode_change(entry.parent_id, &parent)?;
         require(
             !self.is_full && self.header.inode_count < self.header.settings.max_inode_count,
             MetadataError::NoSpace,
@@ -120,6 +121,8 @@ impl State {
         bucket.check_vacant()?;
         require(!inode.is_directory(), MetadataError::NotPermitted)?;
         require(inode.link_count > 0, MetadataError::NotFound)?;
+        self.begin_inode_change(entry.parent_id, &parent)?;
+        self.begin_inode_change(inode_id, &inode)?;
         require(inode.link_count < MAX_LINK_COUNT, MetadataError::TooManyLinks)?;
         require(!self.is_full, MetadataError::NoSpace)?;
         self.record_name_change(&mut inode, None, Some(entry.parent_id))?;
@@ -141,6 +144,8 @@ impl State {
         let inode_id = bucket.get_target().ok_or(MetadataError::NotFound)?;
         let inode = self.get_inode(inode_id)?;
         check_sticky_bit(user, &parent, &inode)?;
+        self.begin_inode_change(entry.parent_id, &parent)?;
+        self.begin_inode_change(inode_id, &inode)?;
         check_removable(&inode, is_directory)?;
         self.change_entry(entry.parent_id, (parent, bucket), Some(&inode), None);
         self.drop_link(inode_id, inode, entry.parent_id)
@@ -187,6 +192,7 @@ impl State {
         self.changed_directories.remove(&inode_id);
         self.rows.remove(get_inode_key(inode_id));
         self.header.inode_count -= 1;
+        self.header.immutable_count -= u64::from(inode.is_immutable);
         if inode.has_extended_attributes {
             self.rows.remove(get_extended_attributes_key(inode_id));
         }

@@ -28,6 +28,9 @@ impl State {
         let moved = self.get_inode(moved_id)?;
         self.check_not_ancestor(moved_id, &moved, target.parent_id)?;
         check_sticky_bit(user, &source_parent, &moved)?;
+        self.begin_inode_change(source.parent_id, &source_parent)?;
+        self.begin_inode_change(target.parent_id, &target_parent)?;
+        self.begin_inode_change(moved_id, &moved)?;
         let moving_user = user.filter(|_| source.parent_id != target.parent_id);
         let Some(replaced_id) = replaced_id else {
             check_parent_change(moving_user, &moved)?;
@@ -36,6 +39,7 @@ impl State {
         };
         let replaced = self.get_inode(replaced_id)?;
         check_sticky_bit(user, &target_parent, &replaced)?;
+        self.begin_inode_change(replaced_id, &replaced)?;
         check_parent_change(moving_user, &moved)?;
         if mode == RenameMode::Exchange {
             check_parent_change(moving_user, &replaced)?;

@@ -58,6 +58,9 @@ fn is_sticky_for(user: &User, directory: &Inode) -> bool {
 
 /// Returns what keeps `user` from removing `inode` from `parent`, apart from the protection of its own entries.
 pub fn find_protection(user: Option<&User>, parent: &Inode, inode: &Inode) -> Option<Protection> {
+    if parent.is_immutable || inode.is_immutable {
+        return Some(Protection::Immutable);
+    }
     let (user, owner_id) = (user?, inode.permissions.user_id);
     let is_owner = owner_id == user.user_id || user.owner_override_ids.iter().any(|ids| ids.contains(&owner_id));
     if !may_access(user, parent, WRITE_ACCESS | SEARCH_ACCESS) {
@@ -179,7 +182,8 @@ impl State {
             Some(cursor) if self.is_listed_in_tree(cursor.directory_id, root_id)? => cursor,
             _ => FileCursor { directory_id: root_id, cookie: 0 },
         };
-        let scan = TreeScan { root_id, user, skips_removable_files: true };
+        // No directory shows whether one of its files is immutable.
+        let scan = TreeScan { root_id, user, skips_removable_files: self.header.immutable_count == 0 };
         let (entries, next_cursor) = self.scan_tree(scan, cursor, CHECKED_ENTRY_COUNT)?;
         let Some((entry, protection)) = entries.into_iter().find_map(|entry| Some((entry.name, entry.protection?)))
         else {

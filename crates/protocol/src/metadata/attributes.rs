@@ -135,6 +135,9 @@ pub struct Attributes {
     /// The space that `fallocate` has reserved.
     #[serde(with = "epochfs_types::since_v4")]
     pub allocation: Allocation,
+    /// Whether the service refuses every change of the inode. Cached attributes can still have `false`.
+    #[serde(with = "epochfs_types::since_v4")]
+    pub is_immutable: bool,
 }
 
 impl Attributes {

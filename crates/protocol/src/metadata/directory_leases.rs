@@ -117,6 +117,7 @@ impl Operation {
             | Self::RemoveDirectory(entry, ..) => vec![entry.parent_id],
             Self::Open { inode_id, .. }
             | Self::SetAttributes { inode_id, .. }
+            | Self::SetImmutable { inode_id, .. }
             | Self::SetExtendedAttribute { inode_id, .. }
             | Self::RemoveExtendedAttribute { inode_id, .. } => vec![*inode_id],
             Self::Link { inode_id, entry } => vec![entry.parent_id, *inode_id],

@@ -40,7 +40,7 @@ pub enum MetadataError {
     /// `ENAMETOOLONG`.
     #[error("the name or the link target is too long")]
     NameTooLong,
-    /// A hard link to a directory, or a removal of another user's entry from a sticky directory. `EPERM`.
+    /// A hard link to a directory, a change of an immutable inode, or a removal that the sticky bit forbids. `EPERM`.
     #[error("the operation is not permitted on this file")]
     NotPermitted,
     /// `EMLINK`.
@@ -85,4 +85,7 @@ pub enum MetadataError {
     /// The deadline of a `MutateBefore` has passed at this time. An earlier attempt may have taken effect.
     #[error("the request's deadline has passed")]
     Expired(LeaderTime),
+    /// The file has a handle for writing, or needs a repair after one. `ETXTBSY`.
+    #[error("the file is open for writing")]
+    OpenForWriting,
 }

@@ -302,6 +302,13 @@ pub enum Operation {
         /// The directory keeps the settings that it lacks.
         changes: super::Policy,
     },
+    /// Sets or clears the flag of `chattr +i`. Returns `Attributes`. It needs feature version 4.
+    SetImmutable {
+        /// A regular file or a directory.
+        inode_id: InodeId,
+        /// With `true`, the request fails with `OpenForWriting` while the file has a handle for writing.
+        is_immutable: bool,
+    },
 }
 
 /// The result of an [`Operation`].

@@ -151,3 +151,10 @@ pub struct Statistics {
     /// Stripe size of new files.
     pub stripe_size_bytes: u32,
 }
+
+/// Returns the current [`Attributes::is_immutable`]. It needs feature version 4.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct IsImmutable {
+    /// The inode.
+    pub inode_id: InodeId,
+}

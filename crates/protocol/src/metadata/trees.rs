@@ -11,7 +11,7 @@ use super::{FileCursor, InodeId, User};
 pub struct CheckTreeRemoval {
     /// The root of the tree.
     pub directory_id: InodeId,
-    /// `None` may remove everything.
+    /// `None` may remove everything that is not immutable.
     pub user: Option<User>,
     /// The cursor of the previous reply.
     pub cursor: Option<FileCursor>,
@@ -47,6 +47,9 @@ pub enum Protection {
     /// `EACCES`.
     #[error("it is not empty, and you may not read or search it")]
     UnreadableDirectory,
+    /// `EPERM`.
+    #[error("it or its directory is immutable")]
+    Immutable,
 }
 
 /// Returns when no client can use a lease on a directory of a tree that was detached before.

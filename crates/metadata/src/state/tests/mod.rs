@@ -3,10 +3,12 @@
 mod allocations;
 mod directory_leases;
 mod formats;
+mod immutability;
 mod leases;
 mod locks;
 mod namespace;
 mod namespace_model;
+mod paths;
 mod permissions;
 mod released_log;
 mod rows;
