@@ -132,3 +132,31 @@ fetched bytes with a fraction of all bytes. A member that lacks only descriptors
 late, and waited for an idle moment. Those became rare when a server began to count as busy for 1 s after a write while the pool
 is busy. The schedule now counts at least one byte. The cause was found by reading and is shown by a unit test; the stall itself
 was not reproduced.
+
+## Yielding had no limit
+
+A drain of 1 GiB beside three jobs that never pause moved 170 KiB/s, and had not finished after 600 s. Nothing was stuck. Migration
+had no share in the first tenth of its deadline, 24 minutes, and would have ended after 3.2 hours whatever its size. Earlier builds
+passed only because their test of a busy server had gaps, through which work leaked. The pool's signal closed those gaps. The stall
+of the preceding section had the same cause, and its fix only moved the end to the 24th minute.
+
+| Option | Result |
+|---|---|
+| A share of the clients' bytes at all times | Not built. It slows every checkpoint by that share, and one 64 KiB write every 40 ms keeps a server busy but earns only 160 KB/s |
+| A timeout for each operation | Not built. One operation per timeout is no useful rate |
+| The coordinator measures its waits | Not built. It cannot tell a holder's wait from a slow disk |
+| A server is busy only in a burst (chosen) | One condition in `load_tracker.rs` bounds every wait: backfill, conversion, rebuild, block repair and scrub |
+
+After 20 s of load, work goes through its window, which admits at least one operation and grows while the latency permits. That
+covers a light load. A heavy one shrinks the window, so a migration then also gets a repair's share of the clients' bytes. The
+state has hysteresis, because each change of pace cancels the fetches in flight.
+
+The audit of the other waits found three more ways to make no progress. They were found by reading:
+
+| Wait | Defect |
+|---|---|
+| A conversion's fetch at a holder | After 2 s in one holder's queue, the conversion discarded what the others had read. It now asks again |
+| A backfill's round | A new epoch discarded fetched batches, so epochs that are more frequent than a slow source's replies stopped the copy |
+| Conversions behind backfill | A backfill without space counted as waiting for clients for as long as they wrote, and kept the conversions that free space from starting |
+
+Compaction and the evacuation of a disk already wait for at most 0.5 s per batch.

@@ -19,6 +19,8 @@ pub enum Safeguard {
     HolderReplacement,
     /// Conversions that are not urgent wait while any server's backfill makes progress.
     BackfillBeforeConversion,
+    /// Background work stops waiting for client writes that do not pause.
+    YieldLimit,
     /// A server refuses a request from an ended session.
     SessionFence,
     /// A coordinator stops the active configuration before it transfers the tail.

@@ -19,3 +19,8 @@ fn early_conversion_is_detected() {
         "converted before the old data",
     );
 }
+
+#[test]
+fn starved_background_work_is_detected() {
+    require_failure(Safeguard::YieldLimit, "background_work_under_sustained_load", "starved");
+}

@@ -402,25 +402,28 @@ impl Backfill {
         round: Round,
     ) -> Option<CopyOutcome> {
         let bytes = sum_payload_bytes(extents);
+        let is_round_over = || round.is_over(&self.node.follower.get_view(), priority);
         let observe_state = || {
             let view = self.node.follower.get_view();
             let remaining_bytes = self.node.metrics.backfill_remaining_bytes.get().max(0) as u64;
             let ignores_clients = view.migration.ignores_clients || self.space.get_policy().is_migration_urgent;
             let settings = MigrationSettings { ignores_clients, ..view.migration.clone() };
-            (!round.is_over(&view, priority))
-                .then_some((Fetch { activity: Activity::Backfill, priority, bytes, remaining_bytes }, settings))
+            (Fetch { activity: Activity::Backfill, priority, bytes, remaining_bytes }, settings)
         };
-        let (_buffer, is_urgent) = loop {
-            let (fetch, settings) = observe_state()?;
+        let (_buffer, has_share) = loop {
+            if is_round_over() {
+                return None;
+            }
+            let (fetch, settings) = observe_state();
             if let Some(buffer) = self.node.pacer.request_fetch(&fetch, &settings).await {
-                break (buffer, self.node.pacer.is_urgent(&fetch, &settings));
+                break (buffer, self.node.pacer.get_share_divisor(&fetch, &settings).is_some());
             }
         };
         let has_space = || self.space.has_backfill_space(sources[0].group, sum_data_bytes(extents));
         if !has_space() {
             return None;
         }
-        let purpose = if is_urgent { FetchPurpose::UrgentBackfill } else { FetchPurpose::PacedBackfill };
+        let purpose = if has_share { FetchPurpose::UrgentBackfill } else { FetchPurpose::PacedBackfill };
         let fetched = match self.fetcher.fetch_from_sources(sources, extents, purpose).await {
             Ok(fetched) => fetched,
             Err(refusals) => {
@@ -430,10 +433,14 @@ impl Backfill {
                 return is_corrupt.then_some(CopyOutcome::Corrupt);
             }
         };
+        // If the end of a round discarded a batch that can be stored, frequent epochs would stop a slow source's copy.
         let disk_permit = loop {
-            let (fetch, settings) = observe_state()?;
+            let (fetch, settings) = observe_state();
             if let Some(disk_permit) = self.node.pacer.request_write_permit(&fetch, &settings).await {
                 break disk_permit;
+            }
+            if is_round_over() {
+                return None;
             }
         };
         let position = has_space().then(|| self.fetcher.store_fetched_extents(sources[0].group, phase, fetched))??;

@@ -4,7 +4,10 @@
 //! |---|---|---|
 //! | None | Full speed | Full speed |
 //! | Reading | Keeps the disk's queue very short | The same, plus a share of the clients' bytes |
-//! | Writing | Waits | A share of the clients' bytes |
+//! | Writing a burst | Waits | A share of the clients' bytes |
+//! | Writing for longer | Keeps the queue short, plus a share of the clients' bytes | The same |
+//!
+//! A window always admits one operation, so work stops only in a burst, whose duration [`LoadTracker`] limits.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -37,6 +40,8 @@ const SCHEDULE_FRACTIONS: (f64, f64) = (0.1, 0.8);
 const MAX_CREDIT_BYTES: i64 = 8 << 20;
 /// A job's restart reads from the holders of a failed server's extents. Their repair would read as much again.
 const READ_SHARE_DIVISOR: u64 = 16;
+/// The client bytes for which a repair, or a migration under sustained load, may move one byte.
+const MIN_SHARE_DIVISOR: u64 = 10;
 
 /// Why a group needs backfill. Lower values go first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -110,12 +115,18 @@ impl State {
 
     /// Returns the client bytes for which `fetch` may move one byte, or `None` if it may use only idle capacity.
     fn get_share_divisor(&self, fetch: &Fetch, settings: &MigrationSettings, now: Instant) -> Option<u64> {
+        let has_min_share = fetch.priority == Priority::Migration && self.load.is_sustained();
+        self.get_urgent_share_divisor(fetch, settings, now).or(has_min_share.then_some(MIN_SHARE_DIVISOR))
+    }
+
+    /// Like [`Self::get_share_divisor`], for a burst of writes.
+    fn get_urgent_share_divisor(&self, fetch: &Fetch, settings: &MigrationSettings, now: Instant) -> Option<u64> {
         match fetch.priority {
             _ if settings.ignores_clients => Some(0),
             Priority::LastCopy => Some(1),
             Priority::Idle => None,
             _ if self.is_behind_schedule(fetch, settings.deadline, now) => Some(2),
-            Priority::Repair => Some(10),
+            Priority::Repair => Some(MIN_SHARE_DIVISOR),
             Priority::Migration => None,
         }
     }
@@ -128,7 +139,7 @@ impl State {
         let share_divisor = match purpose {
             FetchPurpose::Foreground | FetchPurpose::UrgentBackfill => Some(0),
             FetchPurpose::PacedBackfill => None,
-            FetchPurpose::SharedBackfill { share_divisor, .. } if self.is_busy(now) => Some(share_divisor),
+            FetchPurpose::SharedBackfill { share_divisor, .. } if self.load.has_writes(now) => Some(share_divisor),
             FetchPurpose::SharedBackfill { read_share_divisor, .. } => Some(read_share_divisor),
         };
         self.admit_bytes(bytes, share_divisor.map(|divisor| divisor.min(MAX_CREDIT_BYTES as u64)), now)
@@ -221,7 +232,7 @@ impl Pacer {
 
     pub fn start_client_write(&self, bytes: u64) -> ClientWrite<'_> {
         let state = &mut *self.state.lock();
-        state.load.start_write(bytes);
+        state.load.start_write(bytes, Instant::now());
         state.add_credit(bytes);
         ClientWrite { pacer: self, bytes }
     }
@@ -261,16 +272,16 @@ impl Pacer {
         }
     }
 
-    /// Waits until no client writes to this server.
+    /// Waits for the end of a burst of client writes.
     pub async fn wait_until_idle(&self) {
         while self.state.lock().is_busy(Instant::now()) {
             sleep(POLL_INTERVAL).await;
         }
     }
 
-    /// Returns whether the source must serve `fetch` even while its clients write.
+    /// Returns whether `fetch` proceeds even in a burst of client writes, and beside backfill.
     pub fn is_urgent(&self, fetch: &Fetch, settings: &MigrationSettings) -> bool {
-        self.get_share_divisor(fetch, settings).is_some()
+        self.state.lock().get_urgent_share_divisor(fetch, settings, Instant::now()).is_some()
     }
 
     /// Returns the client bytes for which `fetch` may move one byte, or `None` if it may use only idle capacity.
@@ -284,7 +295,7 @@ impl Pacer {
         (!is_late).then_some(READ_SHARE_DIVISOR)
     }
 
-    /// Returns whether clients write to this server, or a backfill is running on any server.
+    /// Returns whether clients write a burst to this server, or a backfill is running on any server.
     ///
     /// A drain needs that backfill anyway, and coded data that is deleted meanwhile needs no conversion.
     pub fn has_writes_or_backfill(&self) -> bool {
@@ -382,7 +393,7 @@ mod tests {
     fn count_competing_fetches(priority: Priority, elapsed_time: Duration) -> usize {
         let start_time = Instant::now();
         let mut state = State { progress: [Some((start_time, 0)), None], ..State::default() };
-        state.load.start_write(BUSY_WRITE_BYTES);
+        state.load.start_write(BUSY_WRITE_BYTES, start_time);
         state.add_credit(2000);
         let (fetch, settings) = (Fetch { priority, ..MIGRATION }, MigrationSettings::default());
         let admissions = (0..100).map(|_| state.admit_fetch(&fetch, &settings, start_time + elapsed_time));
@@ -403,7 +414,7 @@ mod tests {
     fn migration_without_payload_bytes_falls_behind_its_schedule() {
         let (start_time, settings) = (Instant::now(), MigrationSettings::default());
         let mut state = State { progress: [Some((start_time, 0)), None], ..State::default() };
-        state.load.start_write(BUSY_WRITE_BYTES);
+        state.load.start_write(BUSY_WRITE_BYTES, start_time);
         state.add_credit(2000);
         let fetch = Fetch { bytes: 0, remaining_bytes: 0, ..MIGRATION };
         assert_eq!(state.admit_fetch(&fetch, &settings, start_time), Admission::Wait);

@@ -13,6 +13,7 @@ pub(super) mod rebuilds;
 pub(super) mod replacements;
 pub(super) mod restores;
 mod scripted_write;
+pub(super) mod sustained_load;
 pub(super) mod writes;
 
 use std::sync::Arc;

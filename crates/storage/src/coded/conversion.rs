@@ -2,7 +2,6 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 
 use epochfs_map::{Configuration, MigrationSettings};
 use epochfs_protocol::coding::HasDescriptor;
@@ -132,7 +131,7 @@ impl Converter {
             return Err(Interruption::Failed);
         }
         let written_bytes = (REPLICA_COUNT * job.descriptor.ranges.get_payload_bytes()) as u64;
-        let purpose = self.wait_for_start(job, written_bytes).await?;
+        let (purpose, is_urgent) = self.wait_for_start(job, written_bytes).await?;
         self.confirm_plan(job, &assessment).await?;
         self.pull_newer_extents(job).await?;
         let (version, descriptor, health) = (job.version, &*job.descriptor, &self.assess_job(job)?.fragments);
@@ -140,8 +139,8 @@ impl Converter {
         if ranges.is_empty() {
             return Err(Interruption::Cancelled);
         }
-        let (node, transfer_source, was_busy) = (&*self.node, &*self.transfer_source, AtomicBool::new(false));
-        let source = HolderSource { node, transfer_source, version, descriptor, health, purpose, was_busy };
+        let (node, transfer_source) = (&*self.node, &*self.transfer_source);
+        let source = HolderSource { node, transfer_source, version, descriptor, health, purpose };
         let fetch = async {
             match assessment.is_discarded {
                 true => Box::pin(source.fetch_readable_blocks(ranges)).await,
@@ -153,7 +152,7 @@ impl Converter {
             result = fetch => result?,
             () = self.wait_for_outdated_fetch(job, purpose) => return Err(Interruption::Cancelled),
         };
-        let records = decoded.split_into_records(self.record_size.get_bytes(purpose));
+        let records = decoded.split_into_records(self.record_size.get_bytes(is_urgent));
         if records.is_empty() && assessment.is_discarded {
             let mut locked = self.node.groups.lock_in_phase(job.group, job.phase).ok_or(Interruption::Cancelled)?;
             locked.record_unreadable_extent(version);
@@ -237,7 +236,13 @@ impl Converter {
     }
 
     /// Waits until the job may read its fragments. One that is not urgent yields to clients, and then to backfill.
-    pub(super) async fn wait_for_start(&self, job: &Job, written_bytes: u64) -> Result<FetchPurpose, Interruption> {
+    ///
+    /// Returns the purpose of its fetches, and whether it is urgent.
+    pub(super) async fn wait_for_start(
+        &self,
+        job: &Job,
+        written_bytes: u64,
+    ) -> Result<(FetchPurpose, bool), Interruption> {
         let pacer = &self.node.pacer;
         loop {
             let (fetch, settings) = self.describe_work(job, written_bytes.div_ceil(REPLICA_COUNT as u64))?;
@@ -245,7 +250,7 @@ impl Converter {
             if !is_urgent && pacer.has_writes_or_backfill() {
                 sleep(POLL_INTERVAL).await;
             } else if pacer.request_start(&fetch, &settings).await {
-                return Ok(self.select_purpose(&fetch, &settings));
+                return Ok((self.select_purpose(&fetch, &settings), is_urgent));
             }
         }
     }
@@ -286,7 +291,7 @@ impl Converter {
             let (fetch, settings) = self.describe_work(job, sum_lengths(ranges))?;
             let is_urgent = pacer.is_urgent(&fetch, &settings);
             if let Some(disk_permit) = pacer.request_write_permit(&fetch, &settings).await
-                && (is_urgent
+                && (pacer.get_share_divisor(&fetch, &settings).is_some()
                     || node.request_conversion_admission(&self.get_members(job)?.1, sum_lengths(ranges)).await)
             {
                 break (fetch, disk_permit, is_urgent);

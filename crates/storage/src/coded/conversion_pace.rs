@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use epochfs_protocol::coding::AdmitConversion;
-use epochfs_protocol::peer::{FetchPurpose, PeerRefusal};
+use epochfs_protocol::peer::PeerRefusal;
 use epochfs_types::{BLOCK_SIZE_BYTES, Epoch, FeatureVersion, MAX_EXTENT_BYTES};
 use futures::future::join_all;
 use tokio::time::timeout;
@@ -31,8 +31,8 @@ impl Default for RecordSize {
 
 impl RecordSize {
     /// An urgent conversion competes with the clients anyway, and tells nothing about idle disks.
-    pub fn get_bytes(&self, purpose: FetchPurpose) -> u64 {
-        if purpose == FetchPurpose::PacedBackfill { self.0.load(Ordering::Relaxed) } else { MAX_RECORD_BYTES }
+    pub fn get_bytes(&self, is_urgent: bool) -> u64 {
+        if is_urgent { MAX_RECORD_BYTES } else { self.0.load(Ordering::Relaxed) }
     }
 
     /// Records the time in which the members have saved a record of `bytes`, while no client wrote.
@@ -74,7 +74,7 @@ mod tests {
     #[test]
     fn record_size_follows_the_rate_of_the_disks() {
         let size = RecordSize::default();
-        let get_bytes = || size.get_bytes(FetchPurpose::PacedBackfill);
+        let get_bytes = || size.get_bytes(false);
         for (bytes_per_second, expected_bytes) in [(1e8, 1 << 20), (1e6, 128 << 10), (1e3, 64 << 10), (1e9, 1 << 20)] {
             for _ in 0..8 {
                 size.record_latency(get_bytes(), Duration::from_secs_f64(get_bytes() as f64 / bytes_per_second));

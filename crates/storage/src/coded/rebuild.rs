@@ -1,7 +1,6 @@
 //! Stores the missing or misplaced fragments of a coded extent on spares, and appends a descriptor that names them.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicBool, Ordering};
 
 use epochfs_codec::{EncodedFragment, Geometry, encode_payload};
 use epochfs_data_client::{FragmentSource, concatenate_chunks};
@@ -45,9 +44,6 @@ async fn fetch_fragments(
         record_coverage("rebuild: fragment copied");
         return Ok(fragments);
     }
-    if source.was_busy.load(Ordering::Relaxed) {
-        return Err(Interruption::Cancelled);
-    }
     // The descriptor has checksums only of the payload, so even a parity fragment is computed from that.
     let descriptor = source.descriptor;
     let chunks = source.fetch_chunks(&descriptor.list_ranges()).await?.concat();
@@ -81,7 +77,7 @@ impl Converter {
         spares: Spares,
     ) -> Result<(), Interruption> {
         let written_bytes = spares.len() as u64 * get_fragment_bytes(job);
-        let purpose = self.wait_for_start(job, written_bytes).await?;
+        let (purpose, _) = self.wait_for_start(job, written_bytes).await?;
         self.confirm_plan(job, planned).await?;
         self.pull_newer_extents(job).await?;
         let receipts = tokio::select! {
@@ -106,8 +102,8 @@ impl Converter {
         purpose: FetchPurpose,
     ) -> Result<BTreeMap<usize, Receipt>, Interruption> {
         let (version, descriptor, health) = (job.version, &*job.descriptor, &self.assess_job(job)?.fragments);
-        let (node, transfer_source, was_busy) = (&*self.node, &*self.transfer_source, AtomicBool::new(false));
-        let source = HolderSource { node, transfer_source, version, descriptor, health, purpose, was_busy };
+        let (node, transfer_source) = (&*self.node, &*self.transfer_source);
+        let source = HolderSource { node, transfer_source, version, descriptor, health, purpose };
         let fragments =
             &fetch_fragments(&source, Vec::from_iter(spares.keys().copied()), get_fragment_bytes(job)).await?;
         let locked = node.groups.lock_in_phase(job.group, job.phase).ok_or(Interruption::Cancelled);

@@ -36,8 +36,6 @@ pub struct HolderSource<'a> {
     /// By fragment index.
     pub health: &'a [FragmentHealth],
     pub purpose: FetchPurpose,
-    /// Set when a holder refuses a fetch because its clients are writing.
-    pub was_busy: AtomicBool,
 }
 
 impl HolderSource<'_> {
@@ -70,9 +68,6 @@ impl HolderSource<'_> {
     }
 
     fn report_failure(&self, error: CodedReadError) -> Interruption {
-        if self.was_busy.load(Ordering::Relaxed) {
-            return Interruption::Cancelled;
-        }
         let Descriptor { group, data_id, .. } = self.descriptor;
         let cause = format_args!("group {group}, data ID {data_id}: {error}");
         self.node.groups.failure_log.log_failure("decode a coded extent", cause);
@@ -102,12 +97,9 @@ impl FragmentSource for HolderSource<'_> {
         let (FetchedFragment { incarnation, result }, payload) = loop {
             match self.call_holder(request).await {
                 Ok(reply) => break reply,
-                // The other holders have spent their shares on this extent, and this one's turn will come.
-                Err(Some(PeerRefusal::Busy)) if matches!(purpose, FetchPurpose::SharedBackfill { .. }) => {}
-                Err(refusal) => {
-                    self.was_busy.fetch_or(refusal == Some(PeerRefusal::Busy), Ordering::Relaxed);
-                    return Err(CodedReadError::Unreachable);
-                }
+                // Giving up would waste the other holders' reads, so that long queues would let no extent finish.
+                Err(Some(PeerRefusal::Busy)) => {}
+                Err(_) => return Err(CodedReadError::Unreachable),
             }
         };
         result.map(|checksums| (payload, checksums)).map_err(|state| {

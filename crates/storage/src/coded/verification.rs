@@ -1,7 +1,6 @@
 //! Reads every fragment of a primary's coded extents for `epochfs verify`, and recomputes their parity.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 
 use epochfs_codec::Geometry;
 use epochfs_protocol::coding::{CodedExtent, FetchFragment, FragmentState, ListDescriptors, VerifyFragments};
@@ -81,7 +80,6 @@ impl FragmentVerifier {
             descriptor: &descriptor,
             health: &[],
             purpose: FetchPurpose::Foreground,
-            was_busy: AtomicBool::new(false),
         };
         let check = async {
             let geometry = Geometry::from_descriptor(&descriptor).ok_or("has an invalid descriptor")?;

@@ -53,7 +53,7 @@ pub async fn drain_during_coded_writes(injector: Arc<Injector>) {
 }
 
 /// Returns when all clients have the new setting, which they learn from the refusal of a write.
-async fn switch_coding(injector: &Injector, is_enabled: bool) {
+pub(super) async fn switch_coding(injector: &Injector, is_enabled: bool) {
     injector.operator.set_coding(SetCoding { is_enabled: Some(is_enabled), ..SetCoding::default() }).await;
     sleep(REACTION_TIME).await;
     for node in injector.cluster.list_nodes(&[NodeKind::Client]) {
