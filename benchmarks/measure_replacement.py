@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Replaces one server in 15 during a series of checkpoints, on a new cluster for each run. Every byte is verified.
+"""Replaces or fails servers during a series of checkpoints, on a new cluster for each run. Every byte is verified.
 
 It needs root, and keeps the cluster in its own namespaces and tmpfs. The last line has the slowest checkpoint of all runs.
 """
@@ -7,6 +7,8 @@ It needs root, and keeps the cluster in its own namespaces and tmpfs. The last l
 import argparse
 import json
 import os
+import shlex
+import signal
 import subprocess
 import sys
 import tempfile
@@ -15,7 +17,15 @@ from pathlib import Path
 from typing import Any
 
 SERVERS_PER_ADDED_SERVER = 15
+SERVERS_PER_RACK = 10
+OUTAGE_SECONDS = 10
 COMMAND_TIMEOUT_SECONDS = 900
+EVENTS = {
+    "replace": "one server in 15 is replaced",
+    "lose-server": "a server is killed, and returns after its repair",
+    "kill-rack": f"a rack of {SERVERS_PER_RACK} is killed, and restarted after {OUTAGE_SECONDS} s",
+    "freeze-rack": f"a rack of {SERVERS_PER_RACK} is paused for {OUTAGE_SECONDS} s",
+}
 
 
 def run_command(*arguments: object) -> str:
@@ -25,17 +35,59 @@ def run_command(*arguments: object) -> str:
     ).stdout
 
 
+def list_rack(rack_index: int) -> list[str]:
+    return [f"storage-{rack_index * SERVERS_PER_RACK + index}" for index in range(SERVERS_PER_RACK)]
+
+
+def list_nodes(executable: Path, directory: Path) -> list[dict[str, Any]]:
+    nodes: list[dict[str, Any]] = json.loads(run_command(executable, "local", "list", directory, "--json"))
+    return [node for node in nodes if node["pid"] is not None]
+
+
+def sum_server_cpu_seconds(executable: Path, directory: Path) -> float:
+    pids = [node["pid"] for node in list_nodes(executable, directory) if node["role"] == "storage"]
+    fields = [Path(f"/proc/{pid}/stat").read_text().rsplit(")", 1)[1].split() for pid in pids]
+    return sum(int(row[11]) + int(row[12]) for row in fields) / os.sysconf("SC_CLK_TCK")
+
+
+def prepare_failure(executable: Path, directory: Path, event: str) -> str:
+    """Returns the shell command that causes `event`, and ends when the servers have returned."""
+    names = list_rack(1)[: 1 if event == "lose-server" else None]
+    pids = " ".join(str(node["pid"]) for node in list_nodes(executable, directory) if node["name"] in names)
+    command = shlex.join(map(str, [executable, "--config", directory / "admin.toml"]))
+    restart = shlex.join(map(str, [executable, "local", "start", directory, *names]))
+    if event == "lose-server":
+        run_command(executable, "--config", directory / "admin.toml", "migration", "set", "--repair-delay", "1s")
+        save_status = f"{command} --json status > {shlex.quote(str(directory / 'status.json'))}"
+        return f"kill -{signal.SIGKILL:d} {pids} && {save_status} && sleep 3 && {command} migration wait && {restart}"
+    if event == "kill-rack":
+        return f"kill -{signal.SIGKILL:d} {pids} && sleep {OUTAGE_SECONDS} && {restart}"
+    return f"kill -{signal.SIGSTOP:d} {pids} && sleep {OUTAGE_SECONDS} && kill -{signal.SIGCONT:d} {pids} && sleep 2"
+
+
+def read_lost_bytes(directory: Path) -> int:
+    """Returns the bytes that the lost server had in its last heartbeat."""
+    servers = json.loads((directory / "status.json").read_text())["servers"]
+    server = next(server for server in servers if server["name"] == list_rack(1)[0])
+    return int(server["stored_bytes"] + server["coding"]["fragment_bytes"])
+
+
 def start_cluster(executable: Path, directory: Path, options: argparse.Namespace) -> list[str]:
     """Returns the arguments of `bench cycle` that select its clients."""
-    added_count = max(1, options.servers // SERVERS_PER_ADDED_SERVER)
+    added_count = max(1, options.servers // SERVERS_PER_ADDED_SERVER) if options.event == "replace" else 0
     bandwidth = options.pool_mb_per_s * 1_000_000 // options.servers
     run_command(
         *[executable, "local", "up", directory, "--servers", options.servers + added_count, "--mounts", 0],
         *["--capacity", "64GiB", "--memory-limit", "256MiB", "--stripe-size", options.stripe_size],
         *["--disk-bandwidth", bandwidth],
     )
-    added_names = [f"storage-{options.servers + index}" for index in range(added_count)]
-    run_command(executable, "--config", directory / "admin.toml", "server", "drain", "--wait", *added_names)
+    command = [executable, "--config", directory / "admin.toml"]
+    if added_names := [f"storage-{options.servers + index}" for index in range(added_count)]:
+        run_command(*command, "server", "drain", "--wait", *added_names)
+    if options.event.endswith("-rack"):
+        for rack_index in range(options.servers // SERVERS_PER_RACK):
+            run_command(*command, "server", "set", *list_rack(rack_index), "--rack", f"rack-{rack_index}")
+        run_command(*command, "migration", "wait")
     mount_points = [directory / f"checkpoint-mount-{index}" for index in range(options.mounts)]
     for path in mount_points:
         path.mkdir()
@@ -53,14 +105,20 @@ def run_cycle(executable: Path, directory: Path, options: argparse.Namespace) ->
         rank_bytes = (options.replicated_fill * options.size_mib << 20) // 100
         run_command(*command, "bench", "checkpoint", "--ranks", 100, "--size", rank_bytes, "--phase", "write")
         run_command(*command, "coding", "on")
+    event_arguments = ["add-drain"]
+    if options.event != "replace":
+        event_arguments = ["command", "--event-command", prepare_failure(executable, directory, options.event)]
+    initial_cpu_seconds = sum_server_cpu_seconds(executable, directory)
     report: dict[str, Any] = json.loads(
         run_command(
             *[*command, "--json", "bench", "cycle", "--pattern", "file-per-process", *client_arguments],
             *["--size", options.size_mib << 20, "--fill", options.fill, "--readers", 10, "--read-rate", "10MB"],
             *["--interval", f"{options.interval}s", "--min-interval", "2s", "--rounds", 1],
-            *["--quiet-intervals", options.quiet_intervals, "--event", "add-drain"],
+            *["--quiet-intervals", options.quiet_intervals, "--event", *event_arguments],
         )
     )
+    report["server_cpu_seconds"] = sum_server_cpu_seconds(executable, directory) - initial_cpu_seconds
+    report["lost_bytes"] = read_lost_bytes(directory) if options.event == "lose-server" else 0
     return report
 
 
@@ -69,17 +127,23 @@ def describe_report(report: dict[str, Any], interval_seconds: int) -> tuple[floa
     quiet_seconds, event = report["quiet"]["checkpoint_seconds"]["p50"], report["events"][0]
     intervals = [interval for interval in report["intervals"] if interval["is_during_event"]]
     ratios = [interval["checkpoint_seconds"] / quiet_seconds for interval in intervals]
+    exclusion_count = sum(cause.count(" is slow") + cause.count(" is partitioned") for _, cause in report["epochs"])
+    lost_text = f" for {report['lost_bytes'] / 1e6:.0f} MB lost" if report["lost_bytes"] else ""
     return max(ratios), (
         f"quiet {quiet_seconds:.2f} s; in the change {' '.join(f'{ratio:.2f}x' for ratio in ratios)}; "
         f"longest stall {max(interval['longest_stall_seconds'] for interval in intervals):.2f} s; "
         f"change {event['duration_seconds']:.0f} s ({event['duration_seconds'] / interval_seconds:.1f} intervals), "
-        f"{event['epoch_count']} epochs, {event['moved_bytes'] / 1e6:.0f} MB moved; {report['wrong_bytes']} wrong bytes"
+        f"{event['epoch_count']} epochs, {event['moved_bytes'] / 1e6:.0f} MB moved{lost_text}; "
+        f"{exclusion_count} exclusions; {report['server_cpu_seconds']:.0f} CPU s in servers; "
+        f"{report['wrong_bytes']} wrong bytes"
     )
 
 
 def parse_options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
     parser.add_argument("executables", nargs="+", type=Path, metavar="EXECUTABLE", help="measured in turn")
+    event_help = "; ".join(f"{name}: {description}" for name, description in EVENTS.items())
+    parser.add_argument("--event", choices=EVENTS, default="replace", help=event_help)
     parser.add_argument("--runs", type=int, default=1, help="runs of each executable")
     parser.add_argument("--servers", type=int, default=300, help="servers in service")
     parser.add_argument("--clients", type=int, default=32, help="library clients, which buffer a whole checkpoint")
