@@ -4,7 +4,6 @@ use std::sync::{Arc, Weak};
 
 use epochfs_protocol::admin::{DiagnosisKind, Health, ServerStatus, Status};
 use epochfs_protocol::disks::DiskState;
-use epochfs_types::escape_label_value;
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric};
 use prometheus_client::metrics::MetricType;
@@ -56,7 +55,7 @@ impl Collector for StatusCollector {
                 let labels =
                     [("server", &server.name), ("rack", &server.failure_domain), ("directory", &disk.directory)];
                 ConstGauge::new(1u64)
-                    .encode(family.encode_family(&labels.map(|(key, value)| (key, escape_label_value(value))))?)?;
+                    .encode(family.encode_family(&labels.map(|(key, value)| (key, value.as_str())))?)?;
             }
             let help = "Bytes that drains, rebalancing and repair have copied since the cluster was formatted";
             let descriptor = encoder.encode_descriptor("migration_moved_bytes", help, None, MetricType::Counter)?;
@@ -83,7 +82,7 @@ fn encode_server_gauges(status: &Status, encoder: &mut DescriptorEncoder) -> std
         let mut family = encoder.encode_descriptor(name, help, None, MetricType::Gauge)?;
         for entry in status.servers.iter().filter(|entry| entry.server.is_in_service()) {
             let labels = [("server", &entry.server.name), ("rack", &entry.server.failure_domain)];
-            let labels = labels.map(|(key, value)| (key, escape_label_value(value)));
+            let labels = labels.map(|(key, value)| (key, value.as_str()));
             ConstGauge::new(get_value(entry)).encode(family.encode_family(&labels)?)?;
         }
     }

@@ -7,7 +7,6 @@ use axum::extract::State;
 use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
 use axum::routing::get;
-use epochfs_types::escape_label_value;
 use parking_lot::Mutex;
 use procfs::process::Process;
 use procfs::{ProcResult, WithCurrentSystemInfo};
@@ -30,7 +29,7 @@ pub type SharedRegistry = Arc<Mutex<Registry>>;
 pub fn create_registry(name: &str, role: &str) -> SharedRegistry {
     let mut registry = Registry::with_prefix("epochfs");
     let labels = [("name", name), ("role", role), ("version", env!("CARGO_PKG_VERSION"))];
-    let labels = labels.map(|(key, value)| (key, escape_label_value(value))).to_vec();
+    let labels = labels.map(|(key, value)| (key, value.to_owned())).to_vec();
     registry.register("node", "Identity of the process", Info::new(labels));
     registry.register_collector(Box::new(ProcessCollector));
     Arc::new(Mutex::new(registry))

@@ -97,7 +97,7 @@ impl Metrics {
                 .into_iter()
                 .for_each(Family::clear);
         }
-        let get_label = |disk: &DiskReport| [("directory", epochfs_types::escape_label_value(&disk.directory))];
+        let get_label = |disk: &DiskReport| [("directory", disk.directory.clone())];
         let disks = std::collections::BTreeMap::from_iter(disks.iter().map(|disk| (get_label(disk), disk)));
         for (label, disk) in disks {
             self.disk_failed.get_or_create(&label).set((disk.state == DiskState::Failed).into());

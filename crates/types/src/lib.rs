@@ -30,8 +30,3 @@ pub const MAX_EXTENT_BYTES: u64 = 4 * 1024 * 1024;
 
 /// Upper limit of a file's size, and of every extent's end offset.
 pub const MAX_FILE_SIZE_BYTES: u64 = i64::MAX as u64;
-
-/// Returns `value` as the value of a Prometheus label. The encoder writes those as they are.
-pub fn escape_label_value(value: &str) -> String {
-    value.replace('\\', "\\\\").replace('"', "\\\"").replace('\n', "\\n")
-}
