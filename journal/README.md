@@ -34,6 +34,7 @@ describes the present, and [known issues](../docs/known-issues.md) lists the bug
 - [Rebuild the fragment, not the extent](design/fragment-rebuild.md)
 - [Fewer wake-ups for each fragment](design/gathered-fragments.md)
 - [Inherited policies](design/inherited-policies.md)
+- [Load by job and user](design/job-statistics.md)
 - [The kernel's size of a file](design/kernel-size.md)
 - [Leases that move on demand](design/leases-on-demand.md)
 - [The size and time of a file whose writes are not committed](design/lost-writes.md)

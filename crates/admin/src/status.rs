@@ -13,7 +13,7 @@ use serde::Serialize;
 
 use crate::client_view::{ClientView, select_busiest_clients};
 use crate::connectivity::diagnose_connectivity;
-use crate::{AdminClient, CodingView, MemberView, Service, are_drained};
+use crate::{AdminClient, CodingView, LoadTables, MemberView, Service, are_drained};
 
 /// Longer than an election. The status of the storage servers is useful without the metadata service too.
 const METADATA_TIMEOUT: Duration = Duration::from_secs(5);
@@ -40,6 +40,8 @@ pub struct StatusView {
     pub client_count: Option<usize>,
     /// The sessions that transfer the most file data.
     pub busiest_clients: Vec<ClientView>,
+    /// The jobs, users and mounts with the highest load.
+    pub load: LoadTables,
     pub diagnoses: Vec<Diagnosis>,
 }
 
@@ -118,6 +120,7 @@ impl AdminClient {
                 }
                 view.client_count = Some(clients.len());
                 view.busiest_clients = select_busiest_clients(&clients);
+                view.load = LoadTables::new(&clients);
                 diagnose_clients(&clients).into_iter().for_each(|diagnosis| view.add_diagnosis(diagnosis));
             }
             Err(error) => {
@@ -234,6 +237,7 @@ impl From<&Status> for StatusView {
             client_request_count: status.client_request_count,
             client_count: None,
             busiest_clients: Vec::new(),
+            load: LoadTables::default(),
             diagnoses: status.diagnoses.clone(),
         }
     }

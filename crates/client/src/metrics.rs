@@ -2,6 +2,7 @@
 
 use std::sync::{Arc, Weak};
 
+use epochfs_protocol::metadata::Load;
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet};
 use prometheus_client::metrics::MetricType;
@@ -53,6 +54,25 @@ impl Collector for ClientCollector {
         for (name, help, value) in gauges {
             encoder.encode_descriptor(name, help, None, MetricType::Gauge)?.encode_gauge(&value)?;
         }
-        Ok(())
+        encode_job_loads(&resources, &mut encoder)
     }
+}
+
+/// The label is `job_id`, because Prometheus sets `job` itself.
+fn encode_job_loads(resources: &Resources, encoder: &mut DescriptorEncoder) -> std::fmt::Result {
+    type GetCount = fn(&Load) -> u64;
+    let counters: [(&str, &str, GetCount); 3] = [
+        ("client_job_operations", "Requests of the kernel, by job and user", |load| load.operations),
+        ("client_job_read_bytes", "Bytes that reads returned, by job and user", |load| load.read_bytes),
+        ("client_job_written_bytes", "Bytes that writes passed, by job and user", |load| load.written_bytes),
+    ];
+    let totals = resources.job_loads.lock().totals.clone();
+    for (name, help, get_count) in counters {
+        let mut family = encoder.encode_descriptor(name, help, None, MetricType::Counter)?;
+        for (source, (load, _)) in &totals {
+            let labels = [("job_id", source.job.as_str()), ("user", source.user.as_str())];
+            family.encode_family(&labels)?.encode_counter::<NoLabelSet, _, u64>(&get_count(load), None)?;
+        }
+    }
+    Ok(())
 }

@@ -11,6 +11,7 @@ use epochfs_transport::{Endpoint, ServiceClient};
 use epochfs_types::BLOCK_SIZE_BYTES;
 
 use crate::call_token::CancelledCalls;
+use crate::job_load::JobLoads;
 use crate::read_cache::ReadCache;
 use crate::write_budget::WriteBudget;
 use crate::{ClientOptions, Error, ExternalCache};
@@ -28,6 +29,7 @@ pub(crate) struct Resources {
     pub cancelled_calls: CancelledCalls,
     pub write_budget: WriteBudget,
     pub read_cache: ReadCache,
+    pub job_loads: parking_lot::Mutex<JobLoads>,
     pub external_cache: OnceLock<Arc<dyn ExternalCache>>,
 }
 
@@ -45,6 +47,7 @@ impl Resources {
             cancelled_calls: CancelledCalls::default(),
             write_budget: WriteBudget::new(options.write_buffer_bytes),
             read_cache: ReadCache::new(options.read_cache_bytes),
+            job_loads: JobLoads::new(epochfs_runtime::get_boot_time()).into(),
             external_cache: OnceLock::new(),
             options,
         }

@@ -51,6 +51,8 @@ pub struct MountOptions {
     pub use_loop_device: bool,
     /// The source that `df` and `/proc/mounts` show.
     pub source_name: String,
+    /// The environment variable that names the job of a process.
+    pub job_variable: String,
     /// A program and its arguments. It must pass two more arguments to [`crate::run_page_guard`]. Without it, mappings
     /// keep their pages while this process is stopped or cut off.
     pub page_guard_command: Vec<OsString>,
@@ -71,6 +73,7 @@ impl Default for MountOptions {
             max_page_count: PREFERRED_PAGE_COUNT,
             use_loop_device: true,
             source_name: "epochfs".to_owned(),
+            job_variable: "SLURM_JOB_ID".to_owned(),
             page_guard_command: vec!["true".into()],
         }
     }
@@ -108,7 +111,7 @@ pub struct Mount {
     state: Arc<MountState>,
     connection: Arc<Connection>,
     session_result: oneshot::Receiver<io::Result<()>>,
-    _tasks: [Task; 2],
+    _tasks: [Task; 3],
 }
 
 impl Mount {
@@ -128,7 +131,7 @@ impl Mount {
         let absolute_path =
             mount_point.canonicalize().map_err(|error| MountError::BadMountPoint(mount_point.clone(), error))?;
         let guard_table = GuardTable::create().map_err(|error| MountError::Failed(mount_point.clone(), error))?;
-        let state = Arc::new(MountState::new(client, absolute_path.clone(), guard_table, options.thread_count.max(1)));
+        let state = Arc::new(MountState::new(client, absolute_path.clone(), guard_table, options));
         let limit = choose_request_limit(options.max_page_count.into())
             .map_err(|error| MountError::Failed(mount_point.clone(), error))?;
         let refuse_mount = |error| MountError::Refused(mount_point.clone(), error);
@@ -142,7 +145,11 @@ impl Mount {
         (state.client.set_external_cache(Arc::new(KernelCache(Arc::downgrade(&state)))))
             .map_err(|error| MountError::Failed(mount_point.clone(), error.into()))?;
         state.poller.enable_polling(clone_device()?, options.busy_poll);
-        let tasks = [spawn_owned(state.clone().publish_deadlines()), spawn_owned(state.clone().record_open_files())];
+        let tasks = [
+            spawn_owned(state.clone().publish_deadlines()),
+            spawn_owned(state.clone().record_open_files()),
+            spawn_owned(state.jobs.clone().report_loads(state.client.clone())),
+        ];
         let guard_descriptors = [session.as_fd(), state.guard_table.get_descriptor()];
         let start_watchdog = |id| {
             state.path_descriptors.get_device().inspect(|device| state.guard_table.set_device(*device));

@@ -12,14 +12,18 @@
  *   coding: {fragment_bytes: number}, drain_percent: number?, removal_command: string?}} Server
  * @typedef {{is_enabled: boolean, code: string?, width_limit: string?, coded_bytes: number,
  *   replicate_after_seconds: number}} Coding
- * @typedef {{session_id: number, name: string, written_bytes_per_second: number, read_bytes_per_second: number}} Client
+ * @typedef {{name: string, operations_per_second: number, written_bytes_per_second: number, read_bytes_per_second: number}} Load
+ * @typedef {{server: string, rack: string, directory: string, state: string, stored_bytes: number, capacity_bytes: number,
+ *   available_bytes: number, error: string?}} Disk
  * @typedef {{health: keyof typeof HEALTH_MEANINGS, epoch: number, capacity: {available_bytes: number, total_bytes: number},
- *   client_count: number?, busiest_clients: Client[], migration: Migration, coding: Coding, diagnoses: Diagnosis[],
- *   servers: Server[]}} Status
+ *   client_count: number?, load: Record<string, Load[]>, migration: Migration, coding: Coding,
+ *   diagnoses: Diagnosis[], servers: Server[]}} Status
  * @typedef {Node | string} Content
  */
 
 const REFRESH_MILLISECONDS = 1000;
+const DISK_REFRESH_MILLISECONDS = 10000;
+const MAX_DISK_ROW_COUNT = 100;
 // Exceeds the 8 s after which the server reports that a service does not answer.
 const REQUEST_TIMEOUT_SECONDS = 9;
 const SERIES = { write: "Client writes", read: "Client reads", migration: "Migration" };
@@ -49,6 +53,8 @@ const GRID_STEP_COUNT = 4;
 const tableSettings = new URLSearchParams(location.hash.slice(1));
 /** @type {Server[]} */
 let servers = [];
+/** @type {{disks: Disk[], errors: string[]}} */
+let diskListing = { disks: [], errors: [] };
 
 /** @param {string} id */
 function getElement(id) {
@@ -148,7 +154,7 @@ function renderSummary(status) {
   renderCoding(status.coding);
   setChildren("epoch", String(status.epoch));
   setChildren("capacity", `${formatBytes(status.capacity.available_bytes)} of ${formatBytes(status.capacity.total_bytes)}`);
-  setChildren("busiest-clients", ...status.busiest_clients.map(createClientRow));
+  Object.entries(status.load).forEach(([id, loads]) => setChildren(id, ...loads.map(createLoadRow)));
   setChildren("clients", String(status.client_count ?? "unknown"));
   setChildren("migration", describeMigration(status.migration));
   const leavingServers = status.servers.filter((server) => ["draining", "drained"].includes(server.state));
@@ -181,15 +187,48 @@ function createServerRow(server) {
   const state = createElement("span", { class: getCondition(server) ?? server.state }, describeState(server));
   const groups = [...new Set([server.member_group_count, server.target_group_count])].join(" → ");
   const sizes = [server.stored_bytes, server.coding.fragment_bytes].map(formatBytes);
-  const fill = getFill(server);
-  const meter = createElement("meter", { value: fill, low: 0.8, high: 0.9, optimum: 0, "aria-label": "Fill", title: FILL_MEANING });
-  return createRow(server.name, state, server.failure_domain, groups, ...sizes, [meter, `${(100 * fill).toFixed(1)}%`]);
+  return createRow(server.name, state, server.failure_domain, groups, ...sizes, createMeter(getFill(server), FILL_MEANING));
 }
 
-/** @param {Client} client */
-function createClientRow({ name, session_id, written_bytes_per_second, read_bytes_per_second }) {
+/** @param {number} fill @param {string} title */
+function createMeter(fill, title) {
+  const meter = createElement("meter", { value: fill, low: 0.8, high: 0.9, optimum: 0, "aria-label": "Fill", title });
+  return [meter, `${(100 * fill).toFixed(1)}%`];
+}
+
+/** @param {Disk} disk */
+function getDiskFill(disk) {
+  return 1 - disk.available_bytes / Math.max(disk.capacity_bytes, 1);
+}
+
+/** @param {Disk} disk */
+function createDiskRow(disk) {
+  const state = createElement("span", { class: disk.state }, [disk.state, disk.error].filter(Boolean).join(": "));
+  const fill = disk.state === "active" ? createMeter(getDiskFill(disk), "The part that new data cannot take.") : "";
+  return createRow(createElement("span", {}, disk.server), disk.directory, state, formatBytes(disk.stored_bytes), fill);
+}
+
+/** @param {string} text */
+function matchesFilter(text) {
+  const words = (tableSettings.get("filter") ?? "").toLowerCase().split(" ");
+  return words.every((word) => text.toLowerCase().includes(word));
+}
+
+function renderDisks() {
+  const { disks, errors } = diskListing;
+  const matches = disks.filter((disk) => matchesFilter(`${disk.server} ${disk.state} ${disk.rack}`));
+  const getRank = (/** @type {Disk} */ disk) => ["failed", "retired", "draining", "drained", "active"].indexOf(disk.state);
+  matches.sort((first, second) => getRank(first) - getRank(second) || getDiskFill(second) - getDiskFill(first));
+  const rows = matches.slice(0, MAX_DISK_ROW_COUNT).map(createDiskRow);
+  setChildren("disks", ...rows);
+  const error = errors.length > 0 ? ` Some are missing: ${errors[0]}.` : "";
+  setChildren("disk-note", `${rows.length} of ${disks.length}, the failed and the fullest first.${error}`);
+}
+
+/** @param {Load} load */
+function createLoadRow({ name, operations_per_second, written_bytes_per_second, read_bytes_per_second }) {
   const rates = [written_bytes_per_second, read_bytes_per_second].map((rate) => `${formatBytes(rate)}/s`);
-  return createRow(name, String(session_id), ...rates);
+  return createRow(name, `${operations_per_second}/s`, ...rates);
 }
 
 function getSortOrder() {
@@ -197,11 +236,7 @@ function getSortOrder() {
 }
 
 function renderServers() {
-  const words = (tableSettings.get("filter") ?? "").toLowerCase().split(" ");
-  const matches = servers.filter((server) => {
-    const text = `${server.name} ${describeState(server)} ${server.failure_domain}`.toLowerCase();
-    return words.every((word) => text.includes(word));
-  });
+  const matches = servers.filter((server) => matchesFilter(`${server.name} ${describeState(server)} ${server.failure_domain}`));
   const { title, isDescending } = getSortOrder();
   const getKey = SERVER_COLUMNS.get(title) ?? getStateRank;
   matches.sort((first, second) => {
@@ -219,6 +254,7 @@ function renderServers() {
 function updateTableSettings(settings) {
   Object.entries(settings).forEach(([name, value]) => tableSettings.set(name, value));
   renderServers();
+  renderDisks();
   history.replaceState(null, "", `#${tableSettings}`);
 }
 
@@ -273,15 +309,26 @@ function describeError(error) {
   return error.name === "TimeoutError" ? `no answer within ${REQUEST_TIMEOUT_SECONDS} s` : error.message;
 }
 
+/** @param {string} path */
+async function fetchDocument(path) {
+  const response = await fetch(path, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_SECONDS * 1000) });
+  if (!response.ok) throw new Error(await response.text());
+  return response.json();
+}
+
+async function refreshDisks() {
+  diskListing = await fetchDocument("disks.json").catch((error) => ({ disks: [], errors: [describeError(error)] }));
+  renderDisks();
+  setTimeout(refreshDisks, DISK_REFRESH_MILLISECONDS);
+}
+
 async function refreshPage() {
   let errorMessage = "";
   /** @type {Status?} A status without figures, from members of the map service that have no leader. */
   let leaderlessStatus = null;
   try {
-    const response = await fetch("overview.json", { signal: AbortSignal.timeout(REQUEST_TIMEOUT_SECONDS * 1000) });
-    if (!response.ok) throw new Error(await response.text());
     /** @type {{status: Status, epochs?: EpochRecord[], samples: Sample[]}} */
-    const { status, epochs, samples } = await response.json();
+    const { status, epochs, samples } = await fetchDocument("overview.json");
     if (!epochs) {
       leaderlessStatus = status;
       throw new Error("no leader of the map service answers");
@@ -305,3 +352,4 @@ async function refreshPage() {
 
 initializeServerTable();
 refreshPage();
+refreshDisks();

@@ -1,4 +1,4 @@
-//! The read-only web page: static files, and one JSON document that the page polls.
+//! The read-only web page: static files, and the JSON documents that the page polls.
 
 use std::net::IpAddr;
 use std::sync::Arc;
@@ -22,32 +22,56 @@ use crate::http_server::serve_http;
 
 /// Limits the load on the services, however many pages are open.
 const CACHE_DURATION: Duration = Duration::from_millis(500);
+/// A listing of the disks asks every server.
+const DISK_CACHE_DURATION: Duration = Duration::from_secs(5);
 /// Without a leader, the members of both services are then asked for up to 1 s each.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(6);
 const CONTENT_SECURITY_POLICY: &str = "default-src 'self'; frame-ancestors 'none'";
 
-struct OverviewCache {
+type JsonResponse = Result<Json<Value>, (StatusCode, String)>;
+
+/// The last result of a query, and its time.
+#[derive(Default)]
+struct CachedDocument(Mutex<Option<(Instant, Result<Value, String>)>>);
+
+impl CachedDocument {
+    async fn get_or_fetch(&self, lifetime: Duration, fetch: impl Future<Output = Result<Value>>) -> JsonResponse {
+        let mut latest = self.0.lock().await;
+        let result = match &*latest {
+            Some((time, result)) if time.elapsed() < lifetime => result.clone(),
+            _ => {
+                let result = fetch.await.map_err(|error| format!("{error:#}"));
+                latest.insert((Instant::now(), result)).1.clone()
+            }
+        };
+        result.map(Json).map_err(|message| (StatusCode::SERVICE_UNAVAILABLE, message))
+    }
+}
+
+struct PageState {
     admin: AdminClient,
     config_option: ConfigOption,
-    latest: Mutex<Option<(Instant, Result<Value, String>)>>,
+    overview: CachedDocument,
+    disks: CachedDocument,
 }
 
 /// Serves the page until the future is dropped.
 pub async fn serve_status_page(listener: TcpListener, admin: AdminClient, config_option: ConfigOption) -> Result<()> {
-    let cache =
-        Arc::new(OverviewCache { admin: admin.with_timeout(REQUEST_TIMEOUT), config_option, latest: Mutex::new(None) });
+    let (overview, disks) = Default::default();
+    let state = Arc::new(PageState { admin: admin.with_timeout(REQUEST_TIMEOUT), config_option, overview, disks });
     let router = Router::new()
         .route("/", serve_file("text/html; charset=utf-8", include_str!("../page/index.html")))
         .route("/style.css", serve_file("text/css", include_str!("../page/style.css")))
         .route("/page.js", serve_file("text/javascript", include_str!("../page/page.js")))
         .route("/overview.json", get(get_overview))
+        .route("/disks.json", get(get_disks))
         .layer(from_fn_with_state(listener.local_addr()?.ip().is_loopback(), protect_response))
-        .with_state(cache);
+        .with_state(state);
     serve_http(listener, router).await;
     Ok(())
 }
 
-fn serve_file(content_type: &'static str, contents: &'static str) -> MethodRouter<Arc<OverviewCache>> {
+fn serve_file(content_type: &'static str, contents: &'static str) -> MethodRouter<Arc<PageState>> {
     get(move || async move { ([(header::CONTENT_TYPE, content_type)], contents) })
 }
 
@@ -65,16 +89,20 @@ async fn protect_response(State(is_loopback): State<bool>, request: Request, nex
     response
 }
 
-async fn get_overview(State(cache): State<Arc<OverviewCache>>) -> Result<Json<Value>, (StatusCode, String)> {
-    let mut latest = cache.latest.lock().await;
-    let result = match &*latest {
-        Some((time, result)) if time.elapsed() < CACHE_DURATION => result.clone(),
-        _ => {
-            let result = fetch_overview(&cache.admin, &cache.config_option).await.map_err(|error| format!("{error:#}"));
-            latest.insert((Instant::now(), result)).1.clone()
-        }
-    };
-    result.map(Json).map_err(|message| (StatusCode::SERVICE_UNAVAILABLE, message))
+async fn get_overview(State(state): State<Arc<PageState>>) -> JsonResponse {
+    state.overview.get_or_fetch(CACHE_DURATION, fetch_overview(&state.admin, &state.config_option)).await
+}
+
+async fn get_disks(State(state): State<Arc<PageState>>) -> JsonResponse {
+    state.disks.get_or_fetch(DISK_CACHE_DURATION, fetch_disks(&state.admin)).await
+}
+
+async fn fetch_disks(admin: &AdminClient) -> Result<Value> {
+    let (mut disks, mut errors) = (Vec::new(), Vec::new());
+    for result in admin.list_disks(&[]).await? {
+        result.map_or_else(|error| errors.push(format!("{error:#}")), |server_disks| disks.extend(server_disks));
+    }
+    Ok(json!({ "disks": disks, "errors": errors }))
 }
 
 async fn fetch_overview(admin: &AdminClient, config_option: &ConfigOption) -> Result<Value> {

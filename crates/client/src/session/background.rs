@@ -74,6 +74,7 @@ impl Session {
                 is_urgent: !self.is_valid(),
                 supported_version: FeatureVersion::LATEST,
                 rates: Some(rate_meter.measure_rates(sent_at, self.resources.storage.get_statistics())),
+                load_report: self.resources.job_loads.lock().report.take(),
             };
             let Ok(result) = self.run_until_ended(self.resources.call_metadata(&request)).await else { break };
             match self.observe_result(result) {

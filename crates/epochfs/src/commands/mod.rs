@@ -23,6 +23,7 @@ mod serve;
 mod server;
 mod status;
 mod temporary_cluster;
+mod top;
 mod upgrade;
 mod verify;
 mod web;
@@ -56,6 +57,8 @@ pub enum Command {
     Policy(policy::PolicyCommand),
     /// Show whether the data is safe, what is moving, and what needs attention
     Status(status::StatusArguments),
+    /// Show the operations and bytes per second of each job, user or mount
+    Top(top::TopArguments),
     /// Add, drain and remove storage servers
     #[command(subcommand)]
     Server(server::ServerCommand),
@@ -117,6 +120,7 @@ impl Command {
             Self::Local(command) => run_tool(command.run(global)),
             Self::Cluster(command) => run_tool(command.run(global)),
             Self::Status(arguments) => run_tool(status::show_status(global, arguments)),
+            Self::Top(arguments) => run_tool(top::show_loads(global, arguments)),
             Self::Server(command) => run_tool(command.run(global)),
             Self::Disk(command) => run_tool(command.run(global)),
             Self::Coding(command) => run_tool(command.run(global)),

@@ -47,6 +47,9 @@ pub struct MountArguments {
     /// Name in `epochfs client list` [default: HOST:MOUNT_POINT]
     #[arg(long)]
     name: Option<String>,
+    /// The environment variable that names a process's job in `epochfs top`
+    #[arg(long, value_name = "NAME", default_value_t = MountOptions::default().job_variable)]
+    job_variable: String,
     /// Limit on the memory of unsaved writes, such as 1GiB
     #[arg(long, value_name = "SIZE")]
     write_buffer: Option<ByteSize>,
@@ -101,6 +104,7 @@ pub fn run_mount(global: &GlobalArguments, arguments: MountArguments) -> Result<
         max_page_count: arguments.max_pages,
         page_guard_command: crate::page_guard::build_command()?,
         security_context: arguments.context.clone(),
+        job_variable: arguments.job_variable.clone(),
         source_name: config_path.display().to_string(),
         ..Default::default()
     };

@@ -38,6 +38,7 @@ const FORWARDED_OPTIONS: &[&str] = &[
     "noatime",
     "context",
     "name",
+    "job_variable",
     "write_buffer",
     "read_cache",
     "buffer_shared_writes",

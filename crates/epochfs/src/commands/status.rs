@@ -15,8 +15,8 @@ use crate::output::{
     escape_text, format_bytes, format_percent, format_seconds, format_table, print_line, print_message,
 };
 
-const WATCH_INTERVAL: Duration = Duration::from_secs(1);
-const CLEAR_SCREEN: &str = "\x1b[H\x1b[2J";
+pub const WATCH_INTERVAL: Duration = Duration::from_secs(1);
+pub const CLEAR_SCREEN: &str = "\x1b[H\x1b[2J";
 /// In a larger cluster, the table omits the servers that are active and up.
 const MAX_SERVER_ROW_COUNT: usize = 24;
 

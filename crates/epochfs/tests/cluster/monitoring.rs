@@ -1,7 +1,8 @@
 //! Metrics and the data of the status page.
 
-use std::io::{BufRead, BufReader};
-use std::process::Stdio;
+use std::io::{BufRead, BufReader, Write};
+use std::os::unix::process::CommandExt;
+use std::process::{Command, Stdio};
 
 use serde_json::Value;
 
@@ -29,6 +30,58 @@ fn every_node_serves_metrics_and_the_alert_rules_use_existing_ones() {
     for name in list_metric_names(ALERT_RULES) {
         assert!(list_metric_names(&pages).any(|served_name| served_name == name), "no node serves {name}");
     }
+}
+
+/// Returns whether `epochfs top --by GROUPING` has a row `name` in which each of `fields` is positive.
+fn has_load(cluster: &TestCluster, grouping: &str, name: &str, fields: &[&str]) -> bool {
+    let rows = cluster.run_json(&["top", "--by", grouping, "--once"]);
+    let is_positive = |row: &Value| fields.iter().all(|field| row[field].as_u64().unwrap() > 0);
+    rows.as_array().unwrap().iter().any(|row| row["name"] == name && is_positive(row))
+}
+
+#[test]
+fn load_is_shown_by_job_user_and_mount_with_names_as_text() {
+    const JOB_NAME: &str = "a\"b\\\n\x1b[2J";
+    let cluster = TestCluster::start(3, 2);
+    let path = cluster.get_mount_point(1).join("output");
+    let mut command = Command::new("sh");
+    command.args(["-c", "while read -r line; do echo $line; done"]).env("SLURM_JOB_ID", JOB_NAME).stdin(Stdio::piped());
+    let own_name = expect_success(Command::new("id").arg("-un")).trim().to_owned();
+    // Root opens the file, and a user without a name writes it.
+    let user_name = if own_name == "root" { "54321" } else { &own_name };
+    if let Ok(user_id) = user_name.parse() {
+        command.uid(user_id);
+    }
+    let mut writer = ChildGuard(command.stdout(std::fs::File::create(&path).unwrap()).spawn().unwrap());
+    let input = writer.0.stdin.take().unwrap();
+    let write_line = || writeln!(&input, "123456789").is_ok();
+    for (grouping, name) in [("job", JOB_NAME), ("user", user_name), ("mount", "mount-1")] {
+        let fields = ["operations_per_second", "written_bytes_per_second"];
+        wait_until(&format!("top shows the {grouping}"), || {
+            write_line() && has_load(&cluster, grouping, name, &fields)
+        });
+    }
+    wait_until("the table shows the job", || {
+        write_line() && cluster.run_command(&["top", "--once"]).contains(r#"a"b\\n\u{1b}[2J"#)
+    });
+    drop(input);
+    assert!(writer.0.wait().unwrap().success());
+
+    wait_until("top shows a reader", || {
+        std::fs::read(&path).unwrap();
+        has_load(&cluster, "user", &own_name, &["read_bytes_per_second"])
+    });
+    wait_until("top forgets the job", || !has_load(&cluster, "job", JOB_NAME, &[]));
+    let page = cluster.fetch_metrics("mount-1");
+    let series =
+        format!("epochfs_client_job_written_bytes_total{{job_id=\"a\\\"b\\\\\\n\x1b[2J\",user=\"{user_name}\"}}");
+    assert_contains(&page, &series);
+    wait_until("the counters have each written byte once", || {
+        let page = cluster.fetch_metrics("mount-1");
+        let counts = page.lines().filter(|line| line.starts_with("epochfs_client_job_written_bytes_total{"));
+        let written_bytes: u64 = counts.map(|line| line.rsplit_once(' ').unwrap().1.parse::<u64>().unwrap()).sum();
+        written_bytes == std::fs::metadata(&path).unwrap().len()
+    });
 }
 
 #[test]

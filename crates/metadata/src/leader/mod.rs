@@ -16,6 +16,7 @@ mod inherited_leases;
 mod invalidations;
 mod lease_table;
 mod links;
+mod load_reports;
 mod locks;
 mod mutation_batches;
 mod notifier;
@@ -87,6 +88,7 @@ pub struct Leader {
     allocations: Arc<allocations::Allocations>,
     upgraded_sessions: upgrade::UpgradedSessions,
     link_reports: LinkReports,
+    load_reports: load_reports::LoadReports,
     tree_counts: tree_removals::TreeCounts,
     /// Is set until this leader has found that its namespace is not replaced.
     is_suspended: AtomicBool,
@@ -125,6 +127,7 @@ impl Leader {
             allocations: Arc::default(),
             upgraded_sessions: Default::default(),
             link_reports: LinkReports::default(),
+            load_reports: Default::default(),
             tree_counts: Default::default(),
             is_suspended: AtomicBool::new(true),
             server_contacts: Default::default(),

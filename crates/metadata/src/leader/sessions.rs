@@ -46,7 +46,7 @@ impl Leader {
     }
 
     pub async fn poll_session(&self, request: PollSession) -> RequestResult<SessionRenewal> {
-        let PollSession { session_id, cursor, is_urgent, supported_version, rates } = request;
+        let PollSession { session_id, cursor, is_urgent, supported_version, rates, load_report } = request;
         let start_time = Instant::now();
         // Any later leader starts its timeouts after this confirmation, and so after the client sent the request.
         self.confirm_leadership().await?;
@@ -55,6 +55,9 @@ impl Leader {
         self.check_not_suspended()?;
         let session_timeout = self.notifier.renew_session(session_id, cursor, rates)?;
         self.record_supported_version(session_id, supported_version);
+        if let Some(report) = load_report {
+            self.load_reports.insert_report(session_id, report);
+        }
         let topics = [Topic::Notifications(session_id)];
         let notified = self.notifier.topics.wait_until(&topics, || {
             let is_idle = self.notifier.get_notifications(session_id).is_ok_and(|(queued, _)| queued.is_empty());
@@ -91,6 +94,7 @@ impl Leader {
         for client in &mut clients {
             client.supported_version = self.get_supported_version(client.session_id);
             client.rates = self.notifier.get_rates(client.session_id);
+            client.load_report = self.load_reports.find_report(client.session_id);
             client.idle_time = self.notifier.get_idle_time(client.session_id).unwrap_or(client.idle_time);
         }
         Ok(clients)
@@ -110,6 +114,7 @@ impl Leader {
             self.open_backup.close_if_idle();
             self.notifier.update_leases(|table, now| table.sweep_directories(now));
             self.link_reports.remove_expired_reports();
+            self.load_reports.remove_expired_reports();
             let session_ids = self.notifier.expire_sessions(check_time);
             if let Some(first_session_id) = session_ids.first() {
                 tracing::warn!(%first_session_id, session_count = session_ids.len(), "evicting timed-out sessions");

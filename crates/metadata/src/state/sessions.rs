@@ -104,6 +104,7 @@ impl State {
             recalled_lease_count: recall_counts.get(session_id).copied().unwrap_or(0),
             supported_version: self.get_feature_version(),
             rates: None,
+            load_report: None,
             is_evicting: session.phase == SessionPhase::Evicting,
         });
         clients.collect()

@@ -32,6 +32,9 @@ pub struct ClientStatus {
     pub supported_version: FeatureVersion,
     /// The rates of its last renewal. `None` if the next one is overdue, or if the client does not report them.
     pub rates: Option<TransferRates>,
+    /// Its load by job and user. `None` if the next report is overdue, or if the client sends none.
+    #[serde(with = "epochfs_types::since_v4")]
+    pub load_report: Option<super::LoadReport>,
 }
 
 /// Raises the metadata service's feature version, unless a client does not support it.

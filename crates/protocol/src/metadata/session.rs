@@ -47,6 +47,9 @@ pub struct PollSession {
     pub supported_version: FeatureVersion,
     /// The client's recent rates, for operators.
     pub rates: Option<TransferRates>,
+    /// A mount's load by job and user, unless an earlier renewal has had the same report.
+    #[serde(with = "epochfs_types::since_v4")]
+    pub load_report: Option<super::LoadReport>,
 }
 
 /// The file data that a client has transferred in the last 1 to 3 s, without parity or copies.
