@@ -1,54 +1,79 @@
 #!/usr/bin/env python3
-"""Measures how fast servers receive plain TCP streams from many clients at once, as a reference for a checkpoint.
+"""Sends the traffic of a coded checkpoint over plain TCP, as a reference: no encryption, checksum or disk.
 
-measure_plain_tcp.py server PORT CLIENT_COUNT     on each server; prints its rate
-measure_plain_tcp.py client MIB HOST:PORT...      on each client; spreads MIB evenly over the servers
+Each client sends 1.25 times its bytes in fragments of 512 KiB, evenly over the servers, on one connection per server.
+The connections are open before the start. The clients' command prints as JSON when each had all its confirmations.
 """
 
 import argparse
 import asyncio
+import collections
+import concurrent.futures
+import json
+import os
 import selectors
 import socket
 import time
 
-BUFFER_BYTES = 1 << 20
-CONNECT_TIMEOUT_SECONDS = 120
+FRAGMENT_BYTES = 512 << 10
+FRAGMENTS_PER_MIB = 2.5
 
 
-def receive_streams(port: int, client_count: int) -> None:
-    """Waits for all clients, signals them to start, and prints the rate until the last stream ends."""
-    with socket.create_server(("", port), backlog=client_count) as listener:
-        listener.settimeout(CONNECT_TIMEOUT_SECONDS)
-        streams = [listener.accept()[0] for _ in range(client_count)]
-    selector, buffer = selectors.DefaultSelector(), bytearray(BUFFER_BYTES)
-    start_time, total_bytes = time.monotonic(), 0
-    for stream in streams:
-        stream.send(b"s")
-        selector.register(stream, selectors.EVENT_READ, stream)
-    while selector.get_map():
+def receive_streams(port: int) -> None:
+    """Discards all streams, and closes each at its end, which confirms it."""
+    listener = socket.create_server(("", port), backlog=65535)
+    selector, buffer = selectors.DefaultSelector(), bytearray(FRAGMENT_BYTES)
+    selector.register(listener, selectors.EVENT_READ, listener)
+    while True:
         for key, _ in selector.select():
-            byte_count = key.data.recv_into(buffer)
-            total_bytes += byte_count
+            if key.data is listener:
+                stream = listener.accept()[0]
+                selector.register(stream, selectors.EVENT_READ, stream)
+                continue
+            try:
+                byte_count = key.data.recv_into(buffer)
+            except ConnectionError:
+                byte_count = 0
             if byte_count == 0:
                 selector.unregister(key.data)
                 key.data.close()
-    seconds = time.monotonic() - start_time
-    print(f"{total_bytes / 2**20:.0f} MiB in {seconds:.2f} s: {total_bytes / 2**20 / seconds:.0f} MiB/s")
 
 
-async def send_stream(address: str, data: bytes) -> None:
+async def open_stream(address: str) -> socket.socket:
     host, _, port = address.rpartition(":")
-    reader, writer = await asyncio.open_connection(host, int(port))
-    await reader.readexactly(1)
-    writer.write(data)
-    writer.write_eof()
-    await reader.read()
-    writer.close()
+    stream = socket.socket()
+    stream.setblocking(False)
+    await asyncio.get_running_loop().sock_connect(stream, (host, int(port)))
+    return stream
 
 
-async def send_streams(total_mib: int, addresses: list[str]) -> None:
-    data = bytes((total_mib << 20) // len(addresses))
-    await asyncio.gather(*(send_stream(address, data) for address in addresses))
+async def send_fragments(stream: socket.socket, fragment: bytes, fragment_count: int) -> None:
+    loop = asyncio.get_running_loop()
+    with stream:
+        for _ in range(fragment_count):
+            await loop.sock_sendall(stream, fragment)
+        stream.shutdown(socket.SHUT_WR)
+        await loop.sock_recv(stream, 1)
+
+
+async def run_client(index: int, arguments: argparse.Namespace, fragment: bytes) -> tuple[float, float]:
+    """Returns the times of the first send and of the last confirmation."""
+    fragment_count, addresses = round(arguments.mib * FRAGMENTS_PER_MIB), arguments.addresses
+    fragment_indexes = range(index * fragment_count, (index + 1) * fragment_count)
+    counts = collections.Counter(addresses[index % len(addresses)] for index in fragment_indexes)
+    streams = await asyncio.gather(*map(open_stream, counts))
+    await asyncio.sleep(arguments.start_at - time.time())
+    start_time = time.time()
+    await asyncio.gather(*(send_fragments(stream, fragment, count) for stream, count in zip(streams, counts.values())))
+    return start_time, time.time()
+
+
+def run_clients(indexes: range, arguments: argparse.Namespace) -> list[tuple[float, float]]:
+    async def run_all() -> list[tuple[float, float]]:
+        fragment = os.urandom(FRAGMENT_BYTES)
+        return await asyncio.gather(*(run_client(index, arguments, fragment) for index in indexes))
+
+    return asyncio.run(run_all())
 
 
 def main() -> None:
@@ -56,14 +81,21 @@ def main() -> None:
     roles = parser.add_subparsers(dest="role", required=True)
     server, client = roles.add_parser("server"), roles.add_parser("client")
     server.add_argument("port", type=int)
-    server.add_argument("client_count", type=int)
-    client.add_argument("mib", type=int)
-    client.add_argument("addresses", nargs="+")
+    client.add_argument("mib", type=float, help="the file data of each client")
+    client.add_argument("--clients", type=int, default=1, help="number of clients on this machine")
+    client.add_argument("--first-client", type=int, default=0, help="the first one's index among all machines")
+    client.add_argument("--start-at", type=float, default=0, help="seconds since 1970")
+    client.add_argument("--addresses", nargs="+", required=True, metavar="HOST:PORT")
     arguments = parser.parse_args()
     if arguments.role == "server":
-        receive_streams(arguments.port, arguments.client_count)
-    else:
-        asyncio.run(send_streams(arguments.mib, arguments.addresses))
+        return receive_streams(arguments.port)
+    indexes = range(arguments.first_client, arguments.first_client + arguments.clients)
+    process_count = min(len(indexes), os.cpu_count() or 1)
+    with concurrent.futures.ProcessPoolExecutor(process_count) as pool:
+        futures = [pool.submit(run_clients, indexes[first::process_count], arguments) for first in range(process_count)]
+    start_times, end_times = zip(*(times for future in futures for times in future.result()))
+    total_bytes = int(arguments.mib * 2**20) * arguments.clients
+    print(json.dumps({"bytes": total_bytes, "start_unix_seconds": max(start_times), "end_times": end_times}))
 
 
 if __name__ == "__main__":

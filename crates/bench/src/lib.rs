@@ -3,6 +3,7 @@
 //! A [`Phase`] runs one [`Operation`] on a [`Checkpoint`] in worker processes, which start together. The workers are
 //! the `epochfs` binary, whose hidden command `bench worker` calls [`run_worker`].
 
+mod calls;
 mod checkpoint;
 pub mod cycle;
 mod data;
@@ -15,6 +16,7 @@ mod report;
 mod slabs;
 mod worker;
 
+pub use calls::{Call, CallLog, CallTimes};
 pub use checkpoint::{Checkpoint, Pattern, Placement};
 pub use file_system::{FileSystem, connect_client};
 pub use metadata::{MetadataBenchmark, MetadataPhase, MetadataReport, MetadataWorkload};

@@ -11,6 +11,7 @@ use futures::future::{join_all, try_join_all};
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader, Lines};
 use tokio::process::{Child, ChildStdin, ChildStdout, Command};
 
+use crate::calls::CallLog;
 use crate::rank::{Operation, RankResult};
 use crate::report::{PhaseReport, read_machine_cpu_seconds};
 use crate::worker::{Access, Job, Message};
@@ -18,11 +19,16 @@ use crate::{Checkpoint, FileSystem, Placement};
 
 /// Library clients beyond this number share processes.
 const MAX_LIBRARY_PROCESS_COUNT: usize = 32;
+/// With more ranks than this, the ranks of each mount are threads of one process.
+const MAX_MOUNT_PROCESS_COUNT: usize = 1024;
+
+/// The ranks of each client index.
+type RanksByClient = BTreeMap<usize, Vec<u32>>;
 
 /// The clients through which ranks access the file system.
 #[derive(Clone, Debug)]
 pub enum Target {
-    /// The same directory in each of at least one mount. Every rank is a process.
+    /// The same directory in each of at least one mount. Every rank is a process, or a thread if there are very many.
     Mounts(Vec<PathBuf>),
     /// Clients of the Rust library. Every rank is a task in its client's process.
     Library {
@@ -50,13 +56,8 @@ impl Target {
     }
 
     /// Returns, for each process, its clients with their ranks. Reads use the client after the writer's.
-    fn assign_ranks(
-        &self,
-        ranks: Range<u32>,
-        placement: Placement,
-        operation: Operation,
-    ) -> Vec<Vec<(Access, Vec<u32>)>> {
-        let mut processes = BTreeMap::<usize, BTreeMap<usize, Vec<u32>>>::new();
+    fn assign_ranks(&self, ranks: Range<u32>, placement: Placement, operation: Operation) -> Vec<RanksByClient> {
+        let mut processes = BTreeMap::<usize, RanksByClient>::new();
         for rank in ranks.clone() {
             let writer_index = match placement {
                 Placement::Consecutive => (rank - ranks.start) as usize * self.get_client_count() / ranks.len(),
@@ -64,13 +65,13 @@ impl Target {
             };
             let client_index = (writer_index + usize::from(operation != Operation::Write)) % self.get_client_count();
             let process_index = match self {
+                Self::Mounts(_) if ranks.len() > MAX_MOUNT_PROCESS_COUNT => client_index,
                 Self::Mounts(_) => rank as usize,
                 Self::Library { .. } => client_index % MAX_LIBRARY_PROCESS_COUNT,
             };
             processes.entry(process_index).or_default().entry(client_index).or_default().push(rank);
         }
-        let add_access = |(client_index, ranks)| (self.get_access(client_index), ranks);
-        processes.into_values().map(|clients| clients.into_iter().map(add_access).collect()).collect()
+        processes.into_values().collect()
     }
 }
 
@@ -97,13 +98,17 @@ impl Runner {
             })
             .await?;
         }
-        let jobs = self.target.assign_ranks(ranks, checkpoint.placement, operation).into_iter().map(|clients| Job {
+        let processes = self.target.assign_ranks(ranks, checkpoint.placement, operation);
+        let client_indexes =
+            processes.iter().flatten().flat_map(|(index, ranks)| std::iter::repeat_n(*index, ranks.len())).collect();
+        let add_access = |(client_index, ranks)| (self.target.get_access(client_index), ranks);
+        let jobs = processes.into_iter().map(|clients| Job {
             checkpoint,
             operation,
-            clients,
+            clients: clients.into_iter().map(add_access).collect(),
         });
         let workers = try_join_all(jobs.map(|job| self.start_worker(job))).await?;
-        Ok(Phase { workers })
+        Ok(Phase { workers, client_indexes })
     }
 
     /// Runs `operation` with all ranks.
@@ -166,6 +171,8 @@ impl Worker {
 /// Worker processes that wait for their start. Dropping the phase kills them.
 pub struct Phase {
     workers: Vec<Worker>,
+    /// The client of each rank, in the order of the workers' results.
+    client_indexes: Vec<usize>,
 }
 
 impl Phase {
@@ -181,6 +188,14 @@ impl Phase {
         let results = join_all(self.workers.iter_mut().map(|worker| worker.run(progress_bytes))).await;
         let cpu_seconds = read_machine_cpu_seconds()? - initial_cpu_seconds;
         try_join_all(self.workers.iter_mut().map(|worker| worker.child.wait())).await?;
-        Ok(PhaseReport::new(&results.into_iter().collect::<Result<Vec<_>>>()?.concat(), cpu_seconds))
+        let results = results.into_iter().collect::<Result<Vec<_>>>()?.concat();
+        let mut client_calls = BTreeMap::<usize, CallLog>::new();
+        for (client_index, result) in self.client_indexes.iter().zip(&results) {
+            client_calls.entry(*client_index).or_default().add_log(&result.calls);
+        }
+        Ok(PhaseReport {
+            client_calls: client_calls.into_values().collect(),
+            ..PhaseReport::new(&results, cpu_seconds)
+        })
     }
 }

@@ -11,6 +11,7 @@ use anyhow::{Context, Result};
 use epochfs_runtime::{Buffer, Task};
 use serde::{Deserialize, Serialize};
 
+use crate::calls::{Call, CallLog};
 use crate::data::{count_wrong_bytes, fill_data};
 use crate::fields::FieldTable;
 use crate::file_system::{AccessMode, FileSystem, OpenFile};
@@ -44,6 +45,7 @@ pub(crate) struct RankResult {
     pub wrong_bytes: u64,
     /// For a write, the time of the sync and the close. For fields, the time of each read.
     pub latencies: Vec<Duration>,
+    pub calls: CallLog,
 }
 
 pub(crate) struct Rank {
@@ -64,8 +66,8 @@ impl Rank {
 
     async fn run_operation(&self, operation: Operation, fields: Option<&FieldTable>) -> Result<RankResult> {
         let start_time = SystemTime::now();
-        let mut result =
-            RankResult { start_time, end_time: start_time, bytes: 0, wrong_bytes: 0, latencies: Vec::new() };
+        let (latencies, calls) = Default::default();
+        let mut result = RankResult { start_time, end_time: start_time, bytes: 0, wrong_bytes: 0, latencies, calls };
         match (operation, fields) {
             (Operation::ReadFields { duration, bytes_per_second, .. }, Some(fields)) => {
                 self.read_fields(fields, duration, bytes_per_second, &mut result).await?
@@ -83,29 +85,31 @@ impl Rank {
         let is_irregular = self.checkpoint.pattern == Pattern::Irregular;
         let temporary_path = is_irregular.then(|| self.checkpoint.get_temporary_path(file_index));
         let mode = if self.checkpoint.pattern == Pattern::Slabs { AccessMode::ReadWrite } else { AccessMode::Write };
-        let file = self.file_system.open_file(temporary_path.as_ref().unwrap_or(&path), mode).await?;
+        let open = self.file_system.open_file(temporary_path.as_ref().unwrap_or(&path), mode);
+        let file = result.calls.time_call(Call::Open, open).await?;
         let mut records = self.checkpoint.iter_records(self.index);
         let header = if self.checkpoint.has_header(self.index) { records.next() } else { None };
         if let Some(header) = &header {
             // The first version has other bytes, so that verification detects a lost rewrite.
-            write_range(&file, !seed, header).await?;
+            write_range(&file, !seed, header, &mut result.calls).await?;
         }
         for record in records.chain(header) {
-            write_range(&file, seed, &record).await?;
+            write_range(&file, seed, &record, &mut result.calls).await?;
             self.count_bytes(&record, result);
         }
         let close_start = Instant::now();
-        file.save_and_close().await?;
+        result.calls.time_call(Call::SyncAndClose, file.save_and_close()).await?;
         result.latencies.push(close_start.elapsed());
         if let Some(temporary_path) = temporary_path {
-            self.file_system.rename_path(&temporary_path, &path).await?;
+            result.calls.time_call(Call::Rename, self.file_system.rename_path(&temporary_path, &path)).await?;
         }
         Ok(())
     }
 
     async fn verify_records(&self, result: &mut RankResult) -> Result<()> {
         let file_index = self.checkpoint.get_file_index(self.index);
-        let file = self.file_system.open_file(&self.checkpoint.get_file_path(file_index), AccessMode::Read).await?;
+        let path = self.checkpoint.get_file_path(file_index);
+        let file = result.calls.time_call(Call::Open, self.file_system.open_file(&path, AccessMode::Read)).await?;
         let holes = self.checkpoint.list_holes();
         for record in self.checkpoint.iter_records(self.index) {
             self.verify_range(&file, file_index, &holes, record.clone(), result).await?;
@@ -165,6 +169,7 @@ impl Rank {
         let read_start = Instant::now();
         let chunks = file.read(range.clone()).await?;
         let latency = read_start.elapsed();
+        result.calls.record_call(Call::Read, latency, SystemTime::now());
         let mut offset = range.start;
         for chunk in chunks {
             result.wrong_bytes += count_wrong_bytes(self.checkpoint.get_file_seed(file_index), holes, offset, &chunk);
@@ -180,8 +185,8 @@ impl Rank {
     }
 }
 
-async fn write_range(file: &OpenFile, seed: u64, range: &Range<u64>) -> Result<()> {
+async fn write_range(file: &OpenFile, seed: u64, range: &Range<u64>, calls: &mut CallLog) -> Result<()> {
     let mut data = Buffer::allocate((range.end - range.start) as usize);
     fill_data(seed, range.start, &mut data);
-    file.write(range.start, data).await
+    calls.time_call(Call::Write, file.write(range.start, data)).await
 }

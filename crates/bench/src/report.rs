@@ -6,6 +6,7 @@ use anyhow::Result;
 use procfs::{CurrentSI, KernelStats};
 use serde::Serialize;
 
+use crate::calls::CallLog;
 use crate::rank::RankResult;
 
 const MIB: f64 = (1 << 20) as f64;
@@ -32,6 +33,8 @@ pub struct PhaseReport {
     pub start_unix_seconds: f64,
     /// Time of the last close, since 1970.
     pub end_unix_seconds: f64,
+    /// For each mount or library client with ranks, the calls of those ranks.
+    pub client_calls: Vec<CallLog>,
 }
 
 /// Nearest-rank percentiles.
@@ -78,6 +81,7 @@ impl PhaseReport {
             latency_seconds: Percentiles::compute(results.iter().flat_map(|result| result.latencies.clone()).collect()),
             start_unix_seconds,
             end_unix_seconds: start_unix_seconds + wall_seconds,
+            client_calls: Vec::new(),
         }
     }
 }

@@ -17,7 +17,7 @@ use crate::arguments::{GlobalArguments, parse_duration};
 use crate::output::{format_bytes, print_message};
 use crate::progress::Progress;
 
-const MAX_MOUNT_PROCESS_COUNT: usize = 4096;
+const MAX_MOUNT_RANK_COUNT: usize = 16_384;
 const MAX_RANK_COUNT: u32 = 1 << 20;
 
 #[derive(clap::Args)]
@@ -28,7 +28,7 @@ pub struct WorkloadArguments {
     /// Number of library clients
     #[arg(long, default_value = "4", conflicts_with = "mount_points", value_name = "COUNT")]
     clients: NonZero<usize>,
-    /// Number of ranks, on all machines together. Through mounts, each is a process
+    /// Number of ranks, on all machines together. Through mounts, each is a process, or a thread if this machine has over 1,024
     #[arg(long, default_value = "16", value_parser = clap::value_parser!(u32).range(1..=i64::from(MAX_RANK_COUNT)), value_name = "COUNT")]
     ranks: u32,
     /// Bytes per rank
@@ -187,8 +187,8 @@ impl WorkloadArguments {
             self.ranks - 1
         );
         ensure!(
-            self.mount_points.is_empty() || ranks.len() <= MAX_MOUNT_PROCESS_COUNT,
-            "{} ranks exceed the limit of {MAX_MOUNT_PROCESS_COUNT} processes",
+            self.mount_points.is_empty() || ranks.len() <= MAX_MOUNT_RANK_COUNT,
+            "{} ranks exceed the limit of {MAX_MOUNT_RANK_COUNT} for the mounts of one machine",
             ranks.len()
         );
         let target = select_target(global, self.mount_points, self.clients)?;
