@@ -11,6 +11,7 @@ import collections
 import concurrent.futures
 import json
 import os
+import random
 import selectors
 import socket
 import time
@@ -47,13 +48,14 @@ async def open_stream(address: str) -> socket.socket:
     return stream
 
 
-async def send_fragments(stream: socket.socket, fragment: bytes, fragment_count: int) -> None:
+async def send_fragments(stream: socket.socket, fragment: bytes, fragment_count: int, permits: asyncio.Semaphore) -> None:
     loop = asyncio.get_running_loop()
-    with stream:
+    async with permits:
         for _ in range(fragment_count):
             await loop.sock_sendall(stream, fragment)
         stream.shutdown(socket.SHUT_WR)
         await loop.sock_recv(stream, 1)
+    stream.close()
 
 
 async def run_client(index: int, arguments: argparse.Namespace, fragment: bytes) -> tuple[float, float]:
@@ -63,8 +65,9 @@ async def run_client(index: int, arguments: argparse.Namespace, fragment: bytes)
     counts = collections.Counter(addresses[index % len(addresses)] for index in fragment_indexes)
     streams = await asyncio.gather(*map(open_stream, counts))
     await asyncio.sleep(arguments.start_at - time.time())
-    start_time = time.time()
-    await asyncio.gather(*(send_fragments(stream, fragment, count) for stream, count in zip(streams, counts.values())))
+    start_time, permits = time.time(), asyncio.Semaphore(arguments.streams)
+    pairs = random.sample(list(zip(streams, counts.values())), len(streams))
+    await asyncio.gather(*(send_fragments(stream, fragment, count, permits) for stream, count in pairs))
     return start_time, time.time()
 
 
@@ -84,6 +87,7 @@ def main() -> None:
     client.add_argument("mib", type=float, help="the file data of each client")
     client.add_argument("--clients", type=int, default=1, help="number of clients on this machine")
     client.add_argument("--first-client", type=int, default=0, help="the first one's index among all machines")
+    client.add_argument("--streams", type=int, default=1000, help="connections on which a client sends at once")
     client.add_argument("--start-at", type=float, default=0, help="seconds since 1970")
     client.add_argument("--addresses", nargs="+", required=True, metavar="HOST:PORT")
     arguments = parser.parse_args()

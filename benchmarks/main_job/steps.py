@@ -3,6 +3,7 @@
 import dataclasses
 import json
 import os
+import signal
 import subprocess
 import sys
 import time
@@ -28,7 +29,10 @@ class StepRunner:
 
     def wait_for_all_hosts(self, name: str) -> dict[str, Any]:
         """Returns the step's start time and the active servers, which the first host publishes when all are ready."""
-        directory = self.host.list_mount_points()[0] / "barriers" / name
+        mount_point = self.host.list_mount_points()[0]
+        if not mount_point.is_mount():
+            raise OSError(f"{mount_point} is not mounted")
+        directory = mount_point / "barriers" / name
         start_path = directory.with_name(f"{name}.start")
         directory.mkdir(parents=True, exist_ok=True)
         (directory / self.host.name).touch()
@@ -45,9 +49,9 @@ class StepRunner:
         action, label, *parameters = step.split(":")
         record: dict[str, Any] = {"action": action, "label": label}
         start = self.wait_for_all_hosts(f"{action}-{label}")
-        record |= {"start_time": start["time"], "server_count": len(start["servers"])}
+        record |= {"parameters": ":".join(parameters), "start_time": start["time"], "server_count": len(start["servers"])}
         if action == "tcp":
-            record |= self.finish_process(self.start_plain_tcp(start, float(parameters[0])))
+            record |= self.finish_process(self.start_plain_tcp(start, *parameters))
         elif action in ("write", "replace", "verify"):
             parameter_path = self.host.run_directory / f"{label}.parameters"
             if action != "verify":
@@ -93,11 +97,12 @@ class StepRunner:
             *("--start-at", f"{start_time:.3f}", *(f"--record-size={size}" for size in record_size)),
         )
 
-    def start_plain_tcp(self, start: dict[str, Any], mount_mib: float) -> Any:
+    def start_plain_tcp(self, start: dict[str, Any], mount_mib: str, stream_count: str) -> Any:
         addresses = self.host.layout.list_server_addresses()
         mount_count = self.host.layout.mounts_per_host
         return start_process(
             *(sys.executable, PLAIN_TCP_SCRIPT, "client", mount_mib, "--start-at", start["time"]),
+            *("--streams", stream_count),
             *("--clients", mount_count, "--first-client", self.get_host_index() * mount_count, "--addresses"),
             *("{}:{}".format(*addresses[index]) for index in start["servers"]),
         )
@@ -116,7 +121,7 @@ class StepRunner:
         try:
             output, errors = process.communicate(timeout=self.preparation_seconds + self.timeout_seconds)
         except subprocess.TimeoutExpired:
-            process.kill()
+            os.killpg(process.pid, signal.SIGKILL)
             return {"error": f"no result after {self.timeout_seconds} s"}
         record: dict[str, Any] = json.loads(output or "{}")
         if report := record.get("write") or record.get("verify"):
@@ -127,4 +132,4 @@ class StepRunner:
 
 
 def start_process(*command: object) -> subprocess.Popen[str]:
-    return subprocess.Popen(list(map(str, command)), stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
+    return subprocess.Popen(list(map(str, command)), stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True, process_group=0)

@@ -4,12 +4,12 @@ use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result};
 use epochfs_runtime::{Buffer, Task};
 use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
 
 use crate::calls::{Call, CallLog};
 use crate::data::{count_wrong_bytes, fill_data};
@@ -53,7 +53,7 @@ pub(crate) struct Rank {
     pub checkpoint: Checkpoint,
     pub file_system: FileSystem,
     /// Bytes that the process's ranks have transferred.
-    pub progress_bytes: Arc<AtomicU64>,
+    pub progress_bytes: watch::Sender<u64>,
 }
 
 impl Rank {
@@ -181,7 +181,7 @@ impl Rank {
 
     fn count_bytes(&self, range: &Range<u64>, result: &mut RankResult) {
         result.bytes += range.end - range.start;
-        self.progress_bytes.fetch_add(range.end - range.start, Ordering::Relaxed);
+        self.progress_bytes.send_modify(|bytes| *bytes += range.end - range.start);
     }
 }
 

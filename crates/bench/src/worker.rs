@@ -5,8 +5,6 @@
 
 use std::io::Write;
 use std::path::PathBuf;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -87,7 +85,7 @@ async fn run_ranks(
     let (checkpoint, operation) = (job.checkpoint, job.operation);
     let fields = FieldTable::create_for_operation(&checkpoint, operation)?;
     wait_for_start.await?;
-    let progress_bytes = Arc::new(AtomicU64::new(0));
+    let (progress_bytes, mut progress) = tokio::sync::watch::channel(0);
     let mut tasks = Vec::new();
     for ((_, ranks), file_system) in job.clients.iter().zip(file_systems) {
         for &index in ranks {
@@ -96,14 +94,20 @@ async fn run_ranks(
             tasks.push(rank.spawn_operation(operation, fields.clone()));
         }
     }
-    let mut results = std::pin::pin!(try_join_all(tasks));
+    let (mut results, mut reported_bytes) = (std::pin::pin!(try_join_all(tasks)), 0);
     loop {
-        let result = tokio::time::timeout(PROGRESS_INTERVAL, &mut results).await;
-        match progress_bytes.swap(0, Ordering::Relaxed) {
-            0 => {}
-            bytes => send_message(&Message::Progress(bytes))?,
-        }
-        if let Ok(result) = result {
+        // Ranks that wait cause no timer, because those of hundreds of workers would occupy a core.
+        let wait_for_progress = async {
+            progress.changed().await.ok();
+            tokio::time::sleep(PROGRESS_INTERVAL).await;
+        };
+        let result = tokio::select! {
+            result = &mut results => Some(result),
+            () = wait_for_progress => None,
+        };
+        let total_bytes = *progress.borrow_and_update();
+        send_message(&Message::Progress(total_bytes - std::mem::replace(&mut reported_bytes, total_bytes)))?;
+        if let Some(result) = result {
             return result;
         }
     }

@@ -201,7 +201,7 @@ async fn handle_request(
                         index % ranks_per_client * (checkpoint.rank_count / ranks_per_client) + index / ranks_per_client
                     }
                 };
-                Rank { index, checkpoint, file_system, progress_bytes: Arc::default() }
+                Rank { index, checkpoint, file_system, progress_bytes: Default::default() }
                     .spawn_operation(operation, fields.clone())
             });
             try_join_all(tasks).await
