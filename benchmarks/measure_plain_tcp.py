@@ -48,7 +48,9 @@ async def open_stream(address: str) -> socket.socket:
     return stream
 
 
-async def send_fragments(stream: socket.socket, fragment: bytes, fragment_count: int, permits: asyncio.Semaphore) -> None:
+async def send_fragments(
+    stream: socket.socket, fragment: bytes, fragment_count: int, permits: asyncio.Semaphore
+) -> None:
     loop = asyncio.get_running_loop()
     async with permits:
         for _ in range(fragment_count):

@@ -89,6 +89,7 @@ describes the present, and [known issues](../docs/known-issues.md) lists the bug
 - [Descriptors with many ranges](design/strided-descriptors.md)
 - [`syncfs` and `sync`](design/syncfs.md)
 - [One pool for all tests](design/test-pool.md)
+- [Where the main job's time goes](design/time-profile.md)
 - [Torn writes destroy whole sectors](design/torn-sectors.md)
 - [Transport: TLS for control traffic, raw payloads for file data](design/transport.md)
 - [The cost of trims, shrinks and size queries](design/trim-cost.md)

@@ -23,7 +23,7 @@ PLAIN_TCP_SCRIPT = SCRIPT_DIRECTORY.parent / "measure_plain_tcp.py"
 POLL_SECONDS = 0.2
 WAIT_TIMEOUT_SECONDS = 240
 DISK_TEST_MIB = 128
-LOG_LINE_LIMIT = 1500
+LOG_LINE_LIMIT = 600
 
 
 def wait_until(condition: Callable[[], object], description: str) -> None:
@@ -77,7 +77,7 @@ class Host:
                 subprocess.Popen([*command, f"of={directory / str(index)}"])
                 for index in range(self.layout.servers_per_host)
             ]
-            if any([writer.wait() for writer in writers]):
+            if {writer.wait() for writer in writers} != {0}:
                 raise OSError(f"cannot write to {directory}")
             record["disk_mib_per_second"] = DISK_TEST_MIB * len(writers) / (time.monotonic() - start_time)
             shutil.rmtree(directory)
@@ -107,13 +107,14 @@ class Host:
     def add_servers(self, server_count: int) -> None:
         self.run_admin_command("server", "add", "--wait", *(f"storage-{index}" for index in range(server_count)))
 
-    def start_mounts(self) -> None:
+    def start_mounts(self, write_buffer: str) -> None:
         def start_mount(index: int, path: Path) -> float:
             path.mkdir(exist_ok=True)
             self.start_process(
                 "mounts",
                 *(self.executable, "--config", self.cluster_directory / "client.toml", "mount", "--foreground", path),
                 *("--metrics-address", f"127.0.0.1:{FIRST_MOUNT_METRICS_PORT + index}", "--read-cache", "128MiB"),
+                *("--write-buffer", write_buffer),
             )
             wait_until(path.is_mount, f"a mount on {path}")
             return time.time()

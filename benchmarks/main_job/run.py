@@ -29,7 +29,7 @@ def parse_arguments() -> argparse.Namespace:
     start.add_argument("server_count", type=int, help="the other servers stay on standby")
     commands.add_parser("restart", help="starts the nodes again after a power loss")
     commands.add_parser("grow", help="puts more servers into service").add_argument("server_count", type=int)
-    commands.add_parser("mount")
+    commands.add_parser("mount").add_argument("--write-buffer", default="256MiB")
     steps = commands.add_parser("steps")
     steps.add_argument("steps", nargs="+")
     steps.add_argument("--hosts", type=int, help="only this many client hosts take part")
@@ -61,7 +61,7 @@ def main() -> None:
         case "grow" if is_operator:
             host.add_servers(arguments.server_count)
         case "mount":
-            host.start_mounts()
+            host.start_mounts(arguments.write_buffer)
         case "steps" if host.name in (hosts := layout.client_hosts[: arguments.hosts]):
             times = arguments.preparation, arguments.replacement_delay, arguments.timeout
             runner = StepRunner(host, len(hosts), arguments.replaced, *times)

@@ -17,9 +17,11 @@ from pathlib import Path
 SAMPLE_SECONDS = 0.25
 SCRAPE_SECONDS = 1.0
 TICKS_PER_SECOND = os.sysconf("SC_CLK_TCK")
-CPU_STATES = "user nice system idle iowait irq softirq steal".split()
-TCP_COUNTERS = "ActiveOpens PassiveOpens CurrEstab OutSegs RetransSegs TCPTimeouts ListenOverflows".split()
-IGNORED_METRICS = re.compile(r'#|epochfs_node_info|.*(server|directory)="[^0-9]')
+CPU_STATES = ["user", "nice", "system", "idle", "iowait", "irq", "softirq", "steal"]
+TCP_COUNTERS = ["ActiveOpens", "PassiveOpens", "CurrEstab", "OutSegs", "RetransSegs", "TCPTimeouts", "ListenOverflows"]
+IGNORED_METRICS = re.compile(
+    r'#|epochfs_metadata_request_duration_seconds_(sum|count)|epochfs_node_info|.*(server|directory)="[^0-9]'
+)
 
 
 def read_machine_counters() -> dict[str, float]:
@@ -73,13 +75,13 @@ class ProcessTimes:
             try:
                 name, previous_seconds = previous.get(pid) or (classify_process(pid), 0.0)
                 seconds = read_cpu_seconds(f"/proc/{pid}/stat")
+                self.processes[pid] = name, seconds
+                self.totals[f"process:{name}"] += seconds - previous_seconds
                 if name in ("map", "metadata"):
                     for thread in os.listdir(f"/proc/{pid}/task"):
                         self.totals[f"thread:{name}:{thread}"] = read_cpu_seconds(f"/proc/{pid}/task/{thread}/stat")
             except (FileNotFoundError, ProcessLookupError, IndexError):
                 continue
-            self.processes[pid] = name, seconds
-            self.totals[f"process:{name}"] += seconds - previous_seconds
         return {name: round(seconds, 2) for name, seconds in self.totals.items()}
 
 

@@ -49,7 +49,11 @@ class StepRunner:
         action, label, *parameters = step.split(":")
         record: dict[str, Any] = {"action": action, "label": label}
         start = self.wait_for_all_hosts(f"{action}-{label}")
-        record |= {"parameters": ":".join(parameters), "start_time": start["time"], "server_count": len(start["servers"])}
+        record |= {
+            "parameters": ":".join(parameters),
+            "start_time": start["time"],
+            "server_count": len(start["servers"]),
+        }
         if action == "tcp":
             record |= self.finish_process(self.start_plain_tcp(start, *parameters))
         elif action in ("write", "replace", "verify"):
@@ -71,6 +75,7 @@ class StepRunner:
             seconds = max(record.get("end_times", [time.time()])) - record["start_time"]
             print(f"{step}: {seconds:.1f} s here; epoch {status.get('epoch')}, {status.get('health')}", flush=True)
         if "error" in record:
+            record.setdefault("end_times", [time.time()])
             print(f"{step}: {record['error']}", file=sys.stderr, flush=True)
         self.host.write_record(**record)
 
@@ -122,7 +127,7 @@ class StepRunner:
             output, errors = process.communicate(timeout=self.preparation_seconds + self.timeout_seconds)
         except subprocess.TimeoutExpired:
             os.killpg(process.pid, signal.SIGKILL)
-            return {"error": f"no result after {self.timeout_seconds} s"}
+            return {"error": f"no result after {self.timeout_seconds} s", "end_times": [time.time()]}
         record: dict[str, Any] = json.loads(output or "{}")
         if report := record.get("write") or record.get("verify"):
             calls = report["client_calls"]
@@ -132,4 +137,6 @@ class StepRunner:
 
 
 def start_process(*command: object) -> subprocess.Popen[str]:
-    return subprocess.Popen(list(map(str, command)), stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True, process_group=0)
+    return subprocess.Popen(
+        list(map(str, command)), stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True, process_group=0
+    )

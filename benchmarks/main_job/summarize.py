@@ -16,7 +16,7 @@ from typing import Any
 # Metrics are up to a scrape interval old, so their differences cover this much more than the step.
 METRICS_MARGIN_SECONDS = 1.7
 HOST_GROUPS = {"client": "process:mount", "server": "process:storage", "service": "process:metadata"}
-PROCESS_CLASSES = "mount benchmark storage metadata map other kernel sampler".split()
+PROCESS_CLASSES = ["mount", "benchmark", "storage", "metadata", "map", "other", "kernel", "sampler"]
 EVENT_COUNTERS = re.compile(
     r"tcp:(Retrans|TCPT|Listen|Passive)|client_(stale|resent|replaced|spare|coding_f|coded_b|written|decoded)"
     r"|storage_(stale|relayed|claim|converted|backfill_moved|rebuilt|tail|client_read|directory_syncs)"
@@ -102,8 +102,9 @@ def print_calls(logs: list[dict[str, Any]], start: float) -> None:
         cumulative_counts, count = {}, 0.0
         for microseconds in sorted(counts, key=int):
             cumulative_counts[int(microseconds) / 1e6] = count = count + counts[microseconds]
+        end_times = [times["end_unix_seconds"] - start for times in all_times]
         print(
-            f"  {call}: mounts done at {format_percentiles([times['end_unix_seconds'] - start for times in all_times])} s; "
+            f"  {call}: mounts done at {format_percentiles(end_times)} s; "
             f"{sum(times['total_seconds'] for times in all_times) / total_seconds:.0%} of the time in calls; "
             + format_histogram(cumulative_counts)
         )
@@ -111,20 +112,24 @@ def print_calls(logs: list[dict[str, Any]], start: float) -> None:
 
 def print_machine_time(group: str, hosts: list[HostData], start: float, end: float, gib: float, last: float) -> None:
     def format_share(name: str) -> str:
-        return f"{name.partition(':')[2]} {statistics.mean(host.get_core_share(name, start, end) for host in hosts):.0%}"
+        share = statistics.mean(host.get_core_share(name, start, end) for host in hosts)
+        return f"{name.partition(':')[2]} {share:.0%}"
 
     names = [f"process:{name}" for name in PROCESS_CLASSES] + ["cpu:softirq", "cpu:steal", "cpu:iowait", "cpu:idle"]
     shares = [text for text in map(format_share, names) if not text.endswith(" 0%")]
+    thread_seconds = max(host.get_largest_increase("thread:", start, end) for host in hosts)
     disk_shares = [host.get_largest_increase("disk_seconds", start, end) / (end - start) for host in hosts]
     print(f"  {group} cores up to 90%: {', '.join(shares)}")
     print(
         f"    busy share of cores {format_percentiles([host.get_busy_share(start, end) for host in hosts])}, "
         f"of the disk {format_percentiles(disk_shares)}; "
-        f"busiest thread {max(host.get_largest_increase('thread:', start, end) for host in hosts) / (end - start):.0%}; "
+        f"busiest thread {thread_seconds / (end - start):.0%}; "
         f"least available memory {min(host.get_value('available_memory_mib', last) for host in hosts):.0f} MiB"
     )
     costs = {name: sum(host.get_increase(f"process:{name}", start, last) for host in hosts) for name in PROCESS_CLASSES}
-    costs_text = ", ".join(f"{name} {seconds / gib:.2f}" for name, seconds in costs.items() if gib and seconds / gib > 0.01)
+    costs_text = ", ".join(
+        f"{name} {seconds / gib:.2f}" for name, seconds in costs.items() if gib and seconds / gib > 0.01
+    )
     print(f"    CPU s per GiB of file data: {costs_text}")
 
 
@@ -137,7 +142,7 @@ def print_metrics(hosts: list[HostData], start: float, end: float) -> None:
     for name, count in totals.items():
         if match := re.fullmatch(r'(\w+)_duration_seconds_bucket\{le="(.+?)",?(.*)\}', name):
             histograms[f"{match[1]} {match[3]}"][float(match[2])] = count
-    busy_histograms = sorted(histograms.items(), key=lambda item: -max(item[1].values()))[:7]
+    busy_histograms = sorted(histograms.items(), key=lambda item: -max(item[1].values()))[:9]
     for name, counts in busy_histograms:
         if max(counts.values()) >= 100:
             print(f"  {name.strip()} (upper bounds): {format_histogram(counts)}")
@@ -147,8 +152,8 @@ def print_metrics(hosts: list[HostData], start: float, end: float) -> None:
 
 def print_step(step: tuple[str, str], results: list[tuple[HostData, dict[str, Any]]], hosts: list[HostData]) -> None:
     records = [record for _, record in results]
-    start = min(record["start_time"] for record in records if "end_times" in record or "error" in record)
-    end_times = [time for record in records for time in record.get("end_times", [])] or [start + 1]
+    start = min(record["start_time"] for record in records if "end_times" in record)
+    end_times = [time for record in records for time in record.get("end_times", [])]
     ninety_percent_time, last_time = get_percentile(end_times, 90), max(end_times)
     gib = sum(record.get("bytes", 0) for record in records) / 2**30
     first = next((record for record in records if "status" in record), records[0])
@@ -162,7 +167,7 @@ def print_step(step: tuple[str, str], results: list[tuple[HostData, dict[str, An
     for error, count in collections.Counter(record["error"] for record in records if "error" in record).most_common(3):
         print(f"  FAILED on {count} hosts: {error}")
     if status := first.get("status"):
-        diagnoses = [diagnosis["kind"] for diagnosis in status["diagnoses"] or []]
+        diagnoses = dict(collections.Counter(diagnosis["kind"] for diagnosis in status["diagnoses"] or []))
         replacement_times = [round(time - start, 2) for time in first.get("replacement_times", [])]
         print(f"  epoch {status['epoch']}, {status['health']} {diagnoses}; replacement at {replacement_times}")
     if step[0] == "delete":

@@ -10,3 +10,58 @@ On one machine, all servers and mounts share 32 cores, one memory bus and a loop
 3. What a replacement and a power loss cost over a network.
 
 The first needs the largest cluster available. The others need at most 48 servers, each on its own machine.
+
+## The first table
+
+Commit `9903ebee`, one run, with [`benchmarks/main_job`](../../benchmarks/README.md#the-main-job-on-many-machines).
+
+**This is not the full size.** It has the full 300 servers and 6,000 mounts, but as processes on 235 virtual machines with 1,720 vCPUs, and
+94 GiB instead of 240 TB. A mount has 2 ranks and writes 16 MiB, which fits in its buffer. 75 machines have 4 servers each, 5 have the
+20 new ones, 150 have 40 mounts each, and 5 have the services. The network consists of tunnels that use one core of each machine, and drop
+packets under load. The hosts withheld 10 to 22% of the vCPUs' time on average, and up to 70% on single machines.
+A process may have 20,000 file descriptors, which could not be raised. Most puts needed a new connection, because a mount reaches only 40 of the 300
+servers with so little data.
+
+**The limit is 18.6 s.** Plain TCP needed that to send the same fragments from the same machines, on open connections, one at a time per mount.
+On 12 servers, that was its fastest setting: with all connections at once, it took 39 s instead of 14 s. The slowest disk needs 1.3 s for its 1.6 GiB
+(`dd` with direct I/O: 1,188 MiB/s), and a server machine's cores 0.3 s at 1.15 CPU s per GiB.
+
+Cells with three times are in seconds from the start: half of the mounts / 90% / the last. Cells with two are the median request / the slowest 1%.
+
+| | Plain TCP | File per rank | The same, replacing 20 servers | Slabs | The same, replacing 20 servers |
+|---|---|---|---|---|---|
+| **Time; multiple of the limit** | **18.6** | **36.4; 2.0** | **46.8; 2.5** | **Stopped at 70, with 99% written** | **59.2; 3.2** |
+| Files are open | | 3.5 / 4.1 / 6.1 | 3.8 / 4.5 / 13.3 | | 15.3 / 19.6 / 22.2 |
+| Writes have returned | | 3.8 / 4.7 / 10.2 | 3.9 / 4.7 / 13.9 | | 50.3 / 56.7 / 59.1 |
+| Data is saved, and files are closed | 11.2 / 16.3 / 18.6 | 19.4 / 23.6 / 36.4 | 22.5 / 34.5 / 46.8 | | 54.5 / 57.1 / 59.2 |
+| Long tail | 2.3 | 12.8 | 12.3 | | 2.0 |
+| Verification through other machines | | 6.0 / 8.1 / 22.9 | 7.0 / 8.3 / 14.3 | | 10.1 / 13.8 / 18.5 |
+| Wrong bytes | | 0 | 0 | Incomplete | 0 |
+| `open` | | 3.0 s / 4.1 s | 3.0 s / 8.2 s | | 11 s / 16 s |
+| `write` | | 44 ms / 0.9 s | 8 ms / 0.2 s | | 60 ms / 22 s |
+| `fsync` and `close` | | 13 s / 26 s | 12 s / 39 s | | 1.3 s / 17 s |
+| A put, on its server, at most | | 4 ms / 32 ms | 8 ms / 64 ms | 8 ms / 128 ms | 8 ms / 128 ms |
+| A commit, on its primary, at most | | 32 ms / 8 s | 128 ms / 16 s | 128 ms / 8 s | 128 ms / 4 s |
+| The ranks' waiting, in `open`; `write`; `fsync` | | 18; 1; 80% | 17; 0; 82% | | 20; 74; 6% |
+| Client cores up to 90%: mounts; ranks; tunnel and kernel; idle | 1; 1; 5; 81% | 11; 8; 8; 57% | 8; 7; 7; 61% | 6; 11; 6; 59% | 6; 10; 6; 63% |
+| Server cores up to 90%: servers; tunnel and kernel; idle | 3; 14; 67% | 13; 16; 60% | 10; 15; 62% | 9; 11; 68% | 10; 11; 68% |
+| Disk busy up to 90%: median server machine; busiest | | 16; 40% | 15; 38% | 17; 39% | 20; 38% |
+| TCP retransmissions; timeouts, in thousands | 155; 20 | 1,560; 491 | 1,760; 687 | 1,350; 468 | 1,260; 392 |
+| Epochs | 67 | 70 | 73 | 112 | 47 |
+| Writes that fell back to three copies | | 6% of the bytes | 15% | 15% | 9% |
+
+The rest of each machine's time was withheld by its host. The drain of the first replacement ended 91 s after its start. 6,000 mounts started in 5.4 s.
+
+**The machines mostly waited,** for three things.
+
+1. *The metadata leader's messages.* With 32 ranks per mount, half of the 192,000 files existed after 50 s. A file cost 13 requests: 5.7 `get_attributes`,
+   3.9 `mutate`, and 3.3 lookups. The leader answered 25,000 per second, with its busiest thread at 18%; its tunnel was the limit. Opens were also 63 to 74% of the restart read.
+   Slabs added 104,000 `get_grantors`, 131,000 `report_size` and 50,000 invalidations, of which 6,400 timed out.
+2. *The network,* in `fsync`. A put spends 4 ms on its server, and seconds on the way. All mounts send all their fragments at once, and lose ten times as many
+   packets as the reference. Mounts took that for failed links, and sent 40,000 requests through relays.
+3. *False verdicts.* Lost heartbeats and slow machines changed the map 70 times in a quiet checkpoint, and even during plain TCP. Each epoch refuses the puts in flight:
+   431,000 refusals for 240,000 puts.
+
+**The last mounts waited for one slower server machine.** They were spread over the client machines, whose first mounts had finished after 9 to 16 s. After 90% of the mounts had
+finished, one server machine still received 659 MiB (497 MiB in the replacement), while its host withheld 44% (65%) of its time. Placement gives a slow server the same share as any other.
+In the verifications, and with slabs, the last mounts were on the client machines with the most withheld time, 57 to 70%.
