@@ -2,6 +2,7 @@
 //!
 //! The allocator returns large blocks to the kernel, so each new one costs a page fault and 4 KiB of zeroing per
 //! page. The pool has no observable state besides the unspecified initial bytes, so simulations stay deterministic.
+//! Unused memory moves between size classes without the kernel, so uneven lengths cost no page faults either.
 //!
 //! Invariant: the pool grows only while at most `max_spare_bytes` of it are unused, so its size exceeds the peak of the
 //! buffers in use by about that amount at most.
@@ -12,12 +13,18 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use bytes::Bytes;
 use parking_lot::Mutex;
 
+use crate::free_memory::FreeMemory;
 use crate::mapping::Mapping;
 
 const MIN_POOLED_BYTES: usize = 32 << 10;
 const MAX_POOLED_BYTES: usize = 8 << 20;
-/// Smaller buffers use small pages, so that a process that needs only a few of them stays small.
+/// The first few smaller buffers use small pages, so that a process that needs no others stays small.
 const MIN_HUGE_PAGE_BUFFER_BYTES: usize = 256 << 10;
+const MAX_SMALL_PAGE_BYTES: usize = 4 << 20;
+/// All other buffers are parts of mappings of this length.
+const ARENA_BYTES: usize = 64 << 20;
+/// Size classes give up their unused buffers while the pool has more unused memory than `max_spare_bytes` divided by this.
+const RECYCLING_DIVISOR: usize = 4;
 const DEFAULT_MAX_SPARE_BYTES: usize = 64 << 20;
 /// Upper limit of the memory in unused buffers.
 const MAX_IDLE_BYTES: usize = 512 << 20;
@@ -29,9 +36,32 @@ static POOL: Pool = Pool::new();
 
 struct Pool {
     idle_mappings: [Mutex<Vec<Mapping>>; CLASS_COUNT],
+    /// Its lock precedes those of `idle_mappings`.
+    reserve: Mutex<Reserve>,
+    /// The bytes of `idle_mappings` and of the reserve's free memory.
     idle_bytes: AtomicUsize,
-    /// Unused buffers beyond this size are freed when another size class needs memory.
+    /// Unused memory beyond this size is unmapped when it is too fragmented for a buffer.
     max_spare_bytes: AtomicUsize,
+}
+
+/// The memory for a size class that has no unused buffer.
+struct Reserve {
+    free_memory: FreeMemory,
+    /// The rest of the last arena. No buffer has used it.
+    new_memory: Option<Mapping>,
+    /// The sum of all buffers that were taken from the kernel.
+    taken_bytes: usize,
+}
+
+impl Reserve {
+    fn take_new_memory(&mut self, capacity: usize) -> Mapping {
+        self.taken_bytes += capacity;
+        if capacity < MIN_HUGE_PAGE_BUFFER_BYTES && self.taken_bytes <= MAX_SMALL_PAGE_BYTES {
+            return Mapping::allocate(capacity);
+        }
+        self.new_memory.take_if(|memory| memory.len() < capacity);
+        self.new_memory.get_or_insert_with(|| Mapping::allocate_in_huge_pages(ARENA_BYTES)).split_front(capacity)
+    }
 }
 
 /// Lowers, to `max_bytes`, the amount by which the process's buffer pool may exceed the peak of its buffers in use.
@@ -51,41 +81,53 @@ impl Pool {
     const fn new() -> Self {
         Self {
             idle_mappings: [const { Mutex::new(Vec::new()) }; CLASS_COUNT],
+            reserve: Mutex::new(Reserve { free_memory: FreeMemory::new(), new_memory: None, taken_bytes: 0 }),
             idle_bytes: AtomicUsize::new(0),
             max_spare_bytes: AtomicUsize::new(DEFAULT_MAX_SPARE_BYTES),
         }
     }
 
-    fn take_idle_mapping(&self, class_index: usize) -> Option<Mapping> {
-        let mapping = self.idle_mappings[class_index].lock().pop()?;
-        self.idle_bytes.fetch_sub(mapping.len(), Ordering::Relaxed);
-        Some(mapping)
-    }
-
     fn acquire_mapping(&self, length: usize) -> Mapping {
-        let (class_index, capacity) = get_size_class(length);
-        if let Some(mapping) = self.take_idle_mapping(class_index) {
+        let (class_index, capacity) = get_size_class(length.next_multiple_of(rustix::param::page_size()));
+        let idle_mapping = self.idle_mappings[class_index].lock().pop();
+        if let Some(mapping) = idle_mapping.or_else(|| self.recycle_memory(capacity)) {
+            self.idle_bytes.fetch_sub(capacity, Ordering::Relaxed);
             return mapping;
         }
-        self.free_spare_mappings(2 * capacity);
-        if capacity < MIN_HUGE_PAGE_BUFFER_BYTES {
-            return Mapping::allocate(capacity);
-        }
-        let mut mappings = Mapping::allocate_in_huge_pages(capacity);
-        let mapping = mappings.pop().expect("there are at least two mappings");
-        mappings.into_iter().for_each(|spare_mapping| self.release_mapping(spare_mapping));
-        mapping
+        self.unmap_fragments(2 * capacity);
+        self.reserve.lock().take_new_memory(capacity)
     }
 
-    /// Frees about `byte_count` bytes, from the size classes that have the most unused memory.
-    fn free_spare_mappings(&self, mut byte_count: usize) {
-        while byte_count > 0 && self.idle_bytes.load(Ordering::Relaxed) > self.max_spare_bytes.load(Ordering::Relaxed) {
-            let get_idle_bytes = |class_index: &usize| {
-                let mappings = self.idle_mappings[*class_index].lock();
-                mappings.first().map_or(0, |mapping| mapping.len() * mappings.len())
-            };
-            let mapping = (0..CLASS_COUNT).max_by_key(get_idle_bytes).and_then(|index| self.take_idle_mapping(index));
-            byte_count = mapping.map_or(0, |mapping| byte_count.saturating_sub(mapping.len()));
+    fn has_more_idle_bytes(&self, divisor: usize) -> bool {
+        self.idle_bytes.load(Ordering::Relaxed) > self.max_spare_bytes.load(Ordering::Relaxed) / divisor
+    }
+
+    /// Returns `capacity` bytes of the free memory, to which it adds buffers of the size classes with the most unused memory.
+    fn recycle_memory(&self, capacity: usize) -> Option<Mapping> {
+        let free_memory = &mut self.reserve.lock().free_memory;
+        let get_idle_bytes = |class_index: &usize| {
+            let mappings = self.idle_mappings[*class_index].lock();
+            mappings.first().map_or(0, |mapping| mapping.len() * mappings.len())
+        };
+        loop {
+            let mapping = free_memory.take_bytes(capacity);
+            if mapping.is_some() || !self.has_more_idle_bytes(RECYCLING_DIVISOR) {
+                return mapping;
+            }
+            let mut mappings = self.idle_mappings[(0..CLASS_COUNT).max_by_key(get_idle_bytes)?].lock();
+            let moved_count = Some(mappings.len().div_ceil(2)).filter(|count| *count > 0)?;
+            let moved_mappings = Vec::from_iter(mappings.drain(..moved_count));
+            drop(mappings);
+            moved_mappings.into_iter().for_each(|mapping| free_memory.add_mapping(mapping));
+        }
+    }
+
+    /// Unmaps about `byte_count` bytes of the free memory, as far as it exceeds `max_spare_bytes`.
+    fn unmap_fragments(&self, mut byte_count: usize) {
+        while byte_count > 0 && self.has_more_idle_bytes(1) {
+            let Some(mapping) = self.reserve.lock().free_memory.take_shortest_mapping() else { return };
+            self.idle_bytes.fetch_sub(mapping.len(), Ordering::Relaxed);
+            byte_count = byte_count.saturating_sub(mapping.len());
         }
     }
 
@@ -181,6 +223,8 @@ impl AsRef<[u8]> for Buffer {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::VecDeque;
+
     use super::*;
 
     #[test]
@@ -212,6 +256,25 @@ mod tests {
         let mut buffers: Vec<_> = (0..20).map(|_| Buffer::allocate(300_000)).collect();
         (0..).zip(&mut buffers).for_each(|(value, buffer)| buffer.fill(value));
         assert!((0..).zip(&buffers).all(|(value, buffer)| buffer.iter().all(|byte| *byte == value)));
+    }
+
+    #[test]
+    fn uneven_lengths_reuse_the_same_memory() {
+        let (pool, mut mappings, mut used_bytes) = (Pool::new(), VecDeque::new(), 0);
+        // Nine short buffers follow each long one. At most 128 MiB are in use, and 6 GiB pass through the pool.
+        for index in 0..20_000usize {
+            let max_length = if index % 10 == 0 { 6 << 20 } else { 64 << 10 };
+            let mapping = pool.acquire_mapping(MIN_POOLED_BYTES + index.wrapping_mul(2_654_435_761) % max_length);
+            used_bytes += mapping.len();
+            mappings.push_back(mapping);
+            while used_bytes > 128 << 20 {
+                let mapping = mappings.pop_front().unwrap();
+                used_bytes -= mapping.len();
+                pool.release_mapping(mapping);
+            }
+        }
+        let taken_bytes = pool.reserve.lock().taken_bytes;
+        assert!(taken_bytes < 600 << 20, "taken_bytes is {taken_bytes}");
     }
 
     #[test]

@@ -9,6 +9,7 @@ mod budgeted_bytes;
 mod buffer;
 mod disk;
 mod file_system;
+mod free_memory;
 mod host;
 mod identity_record;
 mod mapping;

@@ -3,7 +3,7 @@
 #![allow(unsafe_code)]
 
 use std::alloc::{Layout, handle_alloc_error};
-use std::ops::{Deref, DerefMut};
+use std::ops::{Deref, DerefMut, Range};
 
 use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap_anonymous, munmap};
 
@@ -13,8 +13,6 @@ const HUGE_PAGE_BYTES: usize = 2 << 20;
 pub(crate) struct Mapping {
     start: *mut u8,
     length: usize,
-    /// Owned memory that follows the `length` bytes.
-    unused_bytes: usize,
 }
 
 // SAFETY: a mapping owns its memory as a `Box<[u8]>` does.
@@ -29,30 +27,36 @@ impl Mapping {
         // SAFETY: without a fixed address, the call affects no existing memory.
         let result = unsafe { mmap_anonymous(std::ptr::null_mut(), length, protection, MapFlags::PRIVATE) };
         let layout = Layout::array::<u8>(length).expect("the length is below isize::MAX");
-        Self { start: result.unwrap_or_else(|_| handle_alloc_error(layout)).cast(), length, unused_bytes: 0 }
+        Self { start: result.unwrap_or_else(|_| handle_alloc_error(layout)).cast(), length }
     }
 
-    /// Returns two or more mappings of `length` bytes, a multiple of the page size, that share transparent huge pages.
+    /// Maps `length` bytes, a multiple of 2 MiB, with transparent huge pages. Each takes memory once it is touched.
     ///
     /// Direct I/O from huge pages needs one scatter-gather segment per buffer instead of one per page; see
     /// `journal/design/write-path.md`.
-    pub fn allocate_in_huge_pages(length: usize) -> Vec<Self> {
-        let total_bytes = (2 * length).next_multiple_of(HUGE_PAGE_BYTES);
-        let mut remainder = Self::allocate(total_bytes + HUGE_PAGE_BYTES);
+    pub fn allocate_in_huge_pages(length: usize) -> Self {
+        let mut remainder = Self::allocate(length + HUGE_PAGE_BYTES);
         drop(remainder.split_front(remainder.start.addr().wrapping_neg() % HUGE_PAGE_BYTES));
-        let mut huge_pages = remainder.split_front(total_bytes);
+        let huge_pages = remainder.split_front(length);
         // SAFETY: the advice does not change the content. If the kernel has no huge pages, it fails without effect.
-        let _ = unsafe { madvise(huge_pages.start.cast(), total_bytes, Advice::LinuxHugepage) };
-        let mut mappings: Vec<_> = (0..total_bytes / length).map(|_| huge_pages.split_front(length)).collect();
-        // Unmapping the unused end would split the last huge page.
-        mappings.last_mut().expect("total_bytes exceeds length").unused_bytes = std::mem::take(&mut huge_pages.length);
-        mappings
+        let _ = unsafe { madvise(huge_pages.start.cast(), length, Advice::LinuxHugepage) };
+        huge_pages
+    }
+
+    pub fn get_addresses(&self) -> Range<usize> {
+        self.start.addr()..self.start.addr() + self.length
+    }
+
+    /// Takes over the pages of `next`, which must start where these end.
+    pub fn append_mapping(&mut self, mut next: Self) {
+        assert_eq!(self.get_addresses().end, next.start.addr());
+        self.length += std::mem::take(&mut next.length);
     }
 
     /// Removes and returns the first `length` bytes, which must be whole pages.
-    fn split_front(&mut self, length: usize) -> Self {
+    pub fn split_front(&mut self, length: usize) -> Self {
         assert!(length <= self.length && length.is_multiple_of(rustix::param::page_size()));
-        let front = Self { start: self.start, length, unused_bytes: 0 };
+        let front = Self { start: self.start, length };
         self.start = self.start.wrapping_add(length);
         self.length -= length;
         front
@@ -63,7 +67,7 @@ impl Drop for Mapping {
     fn drop(&mut self) {
         if self.length > 0 {
             // SAFETY: this value owns the pages, and no reference to them outlives it. A failure only leaks them.
-            let _ = unsafe { munmap(self.start.cast(), self.length + self.unused_bytes) };
+            let _ = unsafe { munmap(self.start.cast(), self.length) };
         }
     }
 }
