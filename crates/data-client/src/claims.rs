@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use epochfs_protocol::claims::{ClaimOutcome, Grantor, OpenClaimTable, RequestClaim};
-use epochfs_runtime::{get_random_u64, get_read_executor};
+use epochfs_runtime::{expect_more_events, get_random_u64, get_read_executor};
 use epochfs_transport::Payload;
 use epochfs_types::Epoch;
 use futures::StreamExt;
@@ -66,7 +66,10 @@ impl StorageClient {
             };
             let Ok(mut call) = call else { break };
             match self.receive_reply(&mut call, GRANTOR_TIMEOUT).await {
-                Ok(reply) => return reply.response,
+                Ok(reply) => {
+                    expect_more_events();
+                    return reply.response;
+                }
                 Err(_) if map.servers.get(&server_id).is_none_or(|server| !server.is_up) => break,
                 Err(_) => self.wait_before_retry(map.epoch, &mut backoff).await,
             }

@@ -258,8 +258,16 @@ impl CallInspector {
         self.read_state(thread_id) != ThreadState::Unknown
     }
 
+    /// Returns the call in which `thread_id` is blocked now. It can wait for an `execve` of that thread.
+    pub fn find_blocked_call(&self, thread_id: u32) -> Option<SystemCall> {
+        match self.read_state(thread_id) {
+            ThreadState::Blocked(system_call) => Some(system_call),
+            _ => None,
+        }
+    }
+
     pub fn is_blocked_in(&self, thread_id: u32, call_number: i64) -> bool {
-        matches!(self.read_state(thread_id), ThreadState::Blocked(call) if call.number == call_number)
+        self.find_blocked_call(thread_id).is_some_and(|call| call.number == call_number)
     }
 
     /// Returns whether `thread_id` is seen in a call that splices, or `None` if it is not blocked.

@@ -2,6 +2,9 @@
 
 import os
 import signal
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 from harness.cluster import (
@@ -9,6 +12,7 @@ from harness.cluster import (
     get_json,
     get_mount_path,
     get_mount_point,
+    get_pid,
     list_names,
     run_epochfs,
     signal_nodes,
@@ -19,7 +23,7 @@ from harness.cluster import (
 from harness.environment import KIB
 from harness.files import read_file
 from harness.metrics import count_metadata_requests, sum_metric
-from harness.processes import Worker
+from harness.processes import Worker, is_stopped, poll_until, wait_until
 
 
 @pytest.mark.parametrize("placement", ["consecutive", "round-robin"])
@@ -101,3 +105,36 @@ def test_failed_writer_delays_only_writes_into_its_claims(signal_number):
     assert worker.evaluate_expression(f"os.close({second})", 120) is None
     check_regions(1, b"331")
     assert read_file(get_mount_path(1, "file"))[100:105] == b"other"
+
+
+def test_write_that_waits_for_the_inode_lock_is_claimed_ahead():
+    start_cluster("--servers", 3, "--mounts", 3, "--groups", 16, "--session-timeout", "600s")
+    worker, first_holder_pid, second_holder_pid = Worker(), get_pid("mount-1"), get_pid("mount-2")
+    _, *holder_descriptors = open_on_mounts(worker, [0, 1, 2])
+    # Each of the first two writes will wait for a paused mount, and the third one for the lock.
+    offsets = [0, 1 << 24, 2 << 24]
+    for descriptor, offset in zip(holder_descriptors, offsets, strict=False):
+        assert worker.evaluate_expression(f"os.pwrite({descriptor}, b'0', {offset})") == 1
+    descriptor = os.open(get_mount_path(0, "file"), os.O_WRONLY)
+    threads, writes = [ThreadPoolExecutor(1) for _ in offsets], []
+    for thread, offset in zip(threads, [1000, 3000, 9000], strict=True):
+        assert thread.submit(os.pwrite, descriptor, b"1", offset).result() == 1
+    # A command would close its copy of `descriptor`, which saves the writes and waits for the holders.
+    for pid in first_holder_pid, second_holder_pid:
+        os.kill(pid, signal.SIGSTOP)
+        wait_until(lambda pid=pid: is_stopped(pid), 60, "a stopped mount")
+
+    def count_claims():
+        return sum_metric("storage", "epochfs_storage_claim_requests_total")
+
+    initial_count = count_claims()
+    for thread, offset in zip(threads, offsets, strict=True):
+        path = Path(f"/proc/{thread.submit(threading.get_native_id).result()}/syscall")
+        writes.append(thread.submit(os.pwrite, descriptor, b"2" * 77, offset))
+        wait_until(lambda path=path: path.read_text().split()[3:4] == [hex(77)], 60, "a blocked write")
+    os.kill(first_holder_pid, signal.SIGCONT)
+    # The first write asks twice, and the second one once.
+    is_claimed_ahead = poll_until(lambda: count_claims() >= initial_count + 4, 60)
+    was_waiting = not writes[2].done()
+    os.kill(second_holder_pid, signal.SIGCONT)
+    assert (is_claimed_ahead, was_waiting, [write.result() for write in writes]) == (True, True, [77] * 3)

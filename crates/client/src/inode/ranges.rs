@@ -13,7 +13,9 @@ use epochfs_protocol::claims::{
 use epochfs_protocol::metadata::Lease;
 use epochfs_protocol::storage::Fence;
 use epochfs_runtime::{Safeguard, is_safeguard_enabled, record_coverage, start_detached_task};
+use epochfs_types::MAX_FILE_SIZE_BYTES;
 use futures::future::{join, join_all, try_join_all};
+use rangemap::RangeSet;
 
 use super::Inode;
 use super::claims::ClaimTicket;
@@ -22,6 +24,8 @@ use crate::session::run_to_completion;
 
 /// Upper limit of the regions in which one write causes claims.
 const MAX_REGION_COUNT: usize = 16;
+/// Upper limit of the bytes of one coming write that are claimed before it starts.
+const MAX_AHEAD_BYTES: u64 = 16 << 20;
 
 /// Ranges by the end of their region.
 type RegionRanges = BTreeMap<u64, Vec<Range<u64>>>;
@@ -35,12 +39,12 @@ impl Inode {
     }
 
     /// Divides ascending `ranges` among their regions, as far as the limits allow.
-    fn split_into_regions(&self, ranges: impl IntoIterator<Item = Range<u64>>) -> RegionRanges {
+    fn split_into_regions(&self, ranges: impl IntoIterator<Item = Range<u64>>, max_count: usize) -> RegionRanges {
         let (region_bytes, mut regions) = (get_region_bytes(self.get_layout()), RegionRanges::new());
         for mut range in ranges.into_iter().take(MAX_OPTIONAL_RANGE_COUNT) {
             while !range.is_empty() {
                 let region_end_offset = (range.start + 1).next_multiple_of(region_bytes);
-                if regions.len() == MAX_REGION_COUNT && !regions.contains_key(&region_end_offset) {
+                if regions.len() == max_count && !regions.contains_key(&region_end_offset) {
                     return regions;
                 }
                 regions.entry(region_end_offset).or_default().push(range.start..range.end.min(region_end_offset));
@@ -71,19 +75,38 @@ impl Inode {
         let required_range = range.start..range.end.min(region_end_offset);
         // The prediction can follow another task's write.
         let later_ranges = predicted_ranges.into_iter().filter(|predicted| predicted.start >= range.end);
-        let mut regions = self.split_into_regions(std::iter::once(required_range.end..range.end).chain(later_ranges));
+        let other_ranges = std::iter::once(required_range.end..range.end).chain(later_ranges);
+        let mut regions = self.split_into_regions(other_ranges, MAX_REGION_COUNT);
         let optional_ranges = regions.remove(&region_end_offset).unwrap_or_default();
         let request = self.build_claim_request(grantor.0, region_end_offset, required_range, optional_ranges);
         let claims = join(self.claim_required_range(grantor, request), self.claim_optional_ranges(regions));
         self.session.run_until_ended(claims).await?.0
     }
 
-    /// Starts to claim ascending `ranges`, as far as no other session has them.
-    pub(super) fn start_optional_claims(self: &Arc<Self>, ranges: Vec<Range<u64>>) {
+    /// Starts to claim ascending `ranges` of `writer_count` writers, as far as no other session has them.
+    pub(super) fn start_optional_claims(self: &Arc<Self>, ranges: Vec<Range<u64>>, writer_count: usize) {
         if !ranges.is_empty() {
-            let (inode, regions) = (self.clone(), self.split_into_regions(ranges));
+            let (inode, regions) =
+                (self.clone(), self.split_into_regions(ranges, MAX_REGION_COUNT + 2 * (writer_count - 1)));
             start_detached_task(async move { inode.claim_optional_ranges(regions).await });
         }
+    }
+
+    /// Returns whether the claims cover `range`, or `None` without a `Range` lease.
+    pub fn is_claimed(&self, range: &Range<u64>) -> Option<bool> {
+        let state = self.state.lock();
+        (state.lease == Lease::Range).then(|| state.claims.contains_range(range))
+    }
+
+    /// Starts to claim the `ranges` of coming writes.
+    pub fn claim_ahead(self: &Arc<Self>, ranges: Vec<Range<u64>>) {
+        let writer_count = ranges.len();
+        let limit_range = |range: Range<u64>| {
+            range.start..range.end.min(range.start.saturating_add(MAX_AHEAD_BYTES)).min(MAX_FILE_SIZE_BYTES)
+        };
+        let ranges = ranges.into_iter().map(limit_range).filter(|range| !range.is_empty());
+        let missing_ranges = RangeSet::from_iter(ranges.filter(|range| self.is_claimed(range) == Some(false)));
+        self.start_optional_claims(missing_ranges.into_iter().collect(), writer_count);
     }
 
     fn find_grantor(&self, region_end_offset: u64) -> Option<(Grantor, ClaimTicket)> {

@@ -126,6 +126,14 @@ impl DataCall {
         call.covers_offset(start_offset, offset).then_some(Self { start_offset: Some(start_offset), ..call })
     }
 
+    /// Returns the range of `inode_id` that `system_call` is going to write, if it is such a call.
+    pub fn find_written_range(thread_id: u32, system_call: SystemCall, inode_id: InodeId) -> Option<Range<u64>> {
+        let call = Self::decode(thread_id, system_call, Direction::Write, system_call.arguments[3], false)?;
+        let descriptor_offset = find_descriptor(thread_id, call.descriptor, inode_id)?.offset;
+        let start_offset = call.start_offset.unwrap_or(descriptor_offset);
+        Some(start_offset..start_offset.checked_add(call.get_byte_count())?)
+    }
+
     fn covers_offset(&self, start_offset: u64, offset: u64) -> bool {
         (start_offset..start_offset.saturating_add(self.get_byte_count())).contains(&offset)
     }
