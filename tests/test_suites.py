@@ -9,11 +9,13 @@ import pytest
 REPOSITORY = Path(__file__).parent.parent
 ISOLATION_COMMAND = ["timeout", "--verbose", "--kill-after=60", "1800", "unshare", "--mount"]
 FAULT_TEST = ["target/debug/epochfs-fault-test", "run", os.environ["EPOCHFS"]]
+SLAB_FAULTS = [f"{action}-{role}" for action in ("pause", "kill") for role in ("writer", "grantor", "leader")]
 SUITES = {
     "faults": [*FAULT_TEST, "--servers", "12"],
     "faults-kill": [*FAULT_TEST, "--faults", "kill-everything,kill-servers", "--rounds", "2"],
     "faults-leader-links": [*FAULT_TEST, "--faults", "cut-leader-links"],
     "faults-disks": [*FAULT_TEST, "--servers", "12", "--faults", "lose-one-disk", "--rounds", "2"],
+    "faults-slabs": [*FAULT_TEST, "--faults", ",".join(SLAB_FAULTS)],
     "posix": ["tests/posix/run", "--quick"],
     "applications": ["tests/applications/run", "--quick"],
     "browser": ["tests/browser/run"],

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::Serialize;
 
-use crate::history::{BlockValue, Event, Operation};
+use crate::history::{BlockValue, Event, FIRST_VICTIM_THREAD_ID, Operation};
 
 /// What the faults of a run allow.
 #[derive(Clone, Copy, Debug, Default, clap::Args)]
@@ -15,6 +15,12 @@ pub struct Tolerance {
     /// All members of a group may have lost power together, so unsaved writes may fail or disappear
     #[arg(long)]
     pub allow_unsaved_loss: bool,
+}
+
+impl Tolerance {
+    fn may_lose_unsaved_writes(self, event: &Event) -> bool {
+        self.allow_unsaved_loss || event.thread_id >= FIRST_VICTIM_THREAD_ID
+    }
 }
 
 /// The result of a check.
@@ -78,7 +84,7 @@ fn check_errors(events: &[Event], tolerance: Tolerance, report: &mut Report) {
                 if deletion_times
                     .get(checkpoint_id)
                     .is_some_and(|time| *time <= event.end_time + tolerance.clock_skew_microseconds) => {}
-            (Some(_), Operation::Sync | Operation::WriteBlocks { .. }) if tolerance.allow_unsaved_loss => {
+            (Some(_), Operation::Sync | Operation::WriteBlocks { .. }) if tolerance.may_lose_unsaved_writes(event) => {
                 report.tolerated_error_count += 1;
             }
             (Some(_), _) => report.violations.push(format!("an operation failed: {event:?}")),
@@ -97,7 +103,7 @@ fn collect_block_writes(events: &[Event], tolerance: Tolerance) -> BTreeMap<u64,
             Operation::Sync => drop(save_times.insert(event.thread_id, end_time)),
             Operation::WriteBlocks { write_id, first_block, block_count } => {
                 let save_time = save_times.get(&event.thread_id).map_or(u64::MAX, |time| end_time.max(*time));
-                let visible_time = if tolerance.allow_unsaved_loss { save_time } else { end_time };
+                let visible_time = if tolerance.may_lose_unsaved_writes(event) { save_time } else { end_time };
                 let write = BlockWrite { write_id, start_time: event.start_time, end_time, visible_time };
                 for block in first_block..first_block + block_count {
                     blocks.entry(block).or_default().by_id.insert(write_id, write);

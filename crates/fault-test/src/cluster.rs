@@ -165,6 +165,19 @@ impl Cluster {
         self.nodes.remove(name);
     }
 
+    /// Kills a mount, and detaches its mount point.
+    pub fn remove_mount(&mut self, name: &str) {
+        self.forget_node(name);
+        let _ = Command::new("umount").args(["--lazy", "--no-canonicalize"]).arg(self.get_directory(name)).output();
+    }
+
+    /// Returns the URL at which the host of a server reaches its metrics.
+    pub fn get_metrics_url(&self, name: &str) -> Result<String> {
+        let config = fs::read_to_string(self.directory.join(format!("config/{name}.toml")))?;
+        let address = config.lines().find_map(|line| line.strip_prefix("metrics_address = "));
+        Ok(format!("http://{}/metrics", address.context("the configuration has no metrics_address")?.trim_matches('"')))
+    }
+
     /// Fails if a process has ended by itself.
     pub fn check_processes(&mut self) -> Result<()> {
         for (name, node) in &mut self.nodes {
@@ -216,10 +229,8 @@ impl Cluster {
 
 impl Drop for Cluster {
     fn drop(&mut self) {
-        let mount_points: Vec<_> = self.list_nodes("mount").iter().map(|name| self.get_directory(name)).collect();
+        let mounts = self.list_nodes("mount");
         self.nodes.clear();
-        for mount_point in mount_points {
-            let _ = Command::new("umount").args(["--lazy", "--no-canonicalize"]).arg(mount_point).output();
-        }
+        mounts.iter().for_each(|name| self.remove_mount(name));
     }
 }

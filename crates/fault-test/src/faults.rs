@@ -1,6 +1,9 @@
 //! The faults and membership changes of a run. Each leaves all nodes running and connected.
 
+mod slabs;
+
 use std::fs;
+use std::path::Path;
 use std::process::Command;
 use std::slice::from_ref;
 use std::thread::sleep;
@@ -51,11 +54,24 @@ pub enum Fault {
     RebuildFragments,
     /// Replaces a server while all files have the policy `coded`
     MoveFragments,
+    /// Freezes a mount, which has claims on the file of slabs
+    PauseWriter,
+    /// Starts a further mount that writes slabs, kills it, and evicts it. Its unsaved writes may be lost
+    KillWriter,
+    /// Freezes the storage server that grants the current claims
+    PauseGrantor,
+    /// Kills that server
+    KillGrantor,
+    /// Freezes the metadata leader
+    PauseLeader,
+    /// Kills the metadata leader
+    KillLeader,
 }
 
 pub struct FaultInjector<'a> {
     pub cluster: &'a mut Cluster,
     pub generator: SmallRng,
+    pub history_directory: &'a Path,
 }
 
 impl FaultInjector<'_> {
@@ -67,10 +83,17 @@ impl FaultInjector<'_> {
             }
             Fault::PauseServer => {
                 let servers = self.choose_nodes::<1>("storage");
-                self.cluster.signal_nodes(&servers, SIGSTOP)?;
-                self.wait_random_time();
-                self.cluster.signal_nodes(&servers, SIGCONT)
+                self.pause_nodes(&servers)
             }
+            Fault::PauseWriter => {
+                let mounts = self.choose_nodes::<1>("mount");
+                self.pause_nodes(&mounts)
+            }
+            Fault::KillWriter => self.kill_writer(),
+            Fault::PauseGrantor => self.pause_nodes(&[self.find_grantor()?]),
+            Fault::KillGrantor => self.restart_nodes(&[self.find_grantor()?]),
+            Fault::PauseLeader => self.pause_nodes(&[self.find_metadata_leader()?]),
+            Fault::KillLeader => self.restart_nodes(&[self.find_metadata_leader()?]),
             Fault::IsolateServerOneWay => {
                 let [server] = self.choose_nodes("storage");
                 let mut sides = [vec![self.cluster.get_host(&server)], self.cluster.list_other_hosts(&[&server])];
@@ -128,6 +151,12 @@ impl FaultInjector<'_> {
     fn heal_later(&mut self) -> Result<()> {
         self.wait_random_time();
         self.cluster.network.heal_partitions()
+    }
+
+    fn pause_nodes(&mut self, names: &[String]) -> Result<()> {
+        self.cluster.signal_nodes(names, SIGSTOP)?;
+        self.wait_random_time();
+        self.cluster.signal_nodes(names, SIGCONT)
     }
 
     fn restart_nodes(&mut self, names: &[String]) -> Result<()> {

@@ -61,6 +61,9 @@ pub struct Event {
     pub error: Option<String>,
 }
 
+/// The threads from this ID on write through a mount that is killed.
+pub const FIRST_VICTIM_THREAD_ID: u64 = 2 << 20;
+
 /// Returns the wall clock time in microseconds.
 pub fn get_time() -> u64 {
     SystemTime::UNIX_EPOCH.elapsed().expect("the clock is after 1970").as_micros() as u64

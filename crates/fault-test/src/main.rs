@@ -38,6 +38,10 @@ enum Command {
         #[arg(long)]
         metrics_url: String,
     },
+    /// Write slabs until the mount is killed, and record that. The check permits the loss of these writes until they are saved
+    Victim(ClientArguments),
+    /// Print the value of one metric
+    Metric { url: String, name: String },
     /// Read everything that the load has written, and record that
     Read(ClientArguments),
     /// Check the recorded histories against the promises
@@ -55,6 +59,8 @@ fn main() -> Result<()> {
         Command::Load { client, stop_file, metrics_url } => {
             workload::run_load(&client, &metrics_url, &|| !stop_file.exists())
         }
+        Command::Victim(client) => workload::run_victim(&client),
+        Command::Metric { url, name } => workload::read_metric(&url, &name).map(|value| println!("{value}")),
         Command::Read(client) => workload::read_everything(&client),
         Command::Check { history_directory, tolerance } => check_directory(&history_directory, tolerance),
     }

@@ -35,7 +35,7 @@ pub struct RunArguments {
     /// Turn coded writes off. Otherwise some data must be coded at the start of each fault and of the final read
     #[arg(long)]
     replicated: bool,
-    /// The faults [default: all but cut-leader-links, lose-one-disk, rebuild-fragments, move-fragments, and kill-everything, which weakens the check of unsaved writes]
+    /// The faults [default: all but cut-leader-links, lose-one-disk, rebuild-fragments, move-fragments, those of writers, grantors and leaders, and kill-everything, which weakens the check of unsaved writes]
     #[arg(long, value_delimiter = ',')]
     faults: Vec<Fault>,
 }
@@ -50,6 +50,12 @@ pub fn run_fault_test(mut arguments: RunArguments) -> Result<()> {
                     | Fault::LoseOneDisk
                     | Fault::RebuildFragments
                     | Fault::MoveFragments
+                    | Fault::PauseWriter
+                    | Fault::KillWriter
+                    | Fault::PauseGrantor
+                    | Fault::KillGrantor
+                    | Fault::PauseLeader
+                    | Fault::KillLeader
             )
         };
         arguments.faults.extend(Fault::value_variants().iter().filter(is_default));
@@ -79,11 +85,13 @@ fn record_history(arguments: &RunArguments, directory: &Path, history_directory:
     let get_coded_bytes = |cluster: &Cluster| if arguments.replicated { Ok(0) } else { cluster.wait_for_coded_data() };
     let stop_path = directory.join("stop");
     for client_index in 0..CLIENT_COUNT {
-        let mut command = create_client_command(&mut cluster, "load", history_directory, client_index)?;
+        let mount = cluster.create_mount()?;
+        let mut command = create_client_command(&cluster, &mount, "load", history_directory, client_index)?;
         clients.push(Process(command.args(["--metrics-url", METRICS_URL, "--stop-file"]).arg(&stop_path).spawn()?));
     }
 
-    let mut injector = FaultInjector { cluster: &mut cluster, generator: SmallRng::seed_from_u64(arguments.seed) };
+    let mut injector =
+        FaultInjector { cluster: &mut cluster, generator: SmallRng::seed_from_u64(arguments.seed), history_directory };
     let mut faults = arguments.faults.repeat(arguments.rounds);
     faults.shuffle(&mut injector.generator);
     let start_time = Instant::now();
@@ -113,24 +121,25 @@ fn record_history(arguments: &RunArguments, directory: &Path, history_directory:
     cluster.check_processes()?;
     print_step(&cluster, "final read without two servers")?;
     cluster.kill_nodes(&killed_servers)?;
-    clients.push(Process(create_client_command(&mut cluster, "read", history_directory, CLIENT_COUNT)?.spawn()?));
+    let mount = cluster.create_mount()?;
+    clients.push(Process(create_client_command(&cluster, &mount, "read", history_directory, CLIENT_COUNT)?.spawn()?));
     clients.iter_mut().try_for_each(wait_for_client)
 }
 
-/// Starts a mount, and returns this program's `subcommand` for it.
-fn create_client_command(
-    cluster: &mut Cluster,
+/// Returns this program's `subcommand` for `mount`.
+pub fn create_client_command(
+    cluster: &Cluster,
+    mount: &str,
     subcommand: &str,
     history_directory: &Path,
     client_index: u64,
 ) -> Result<std::process::Command> {
-    let mount = cluster.create_mount()?;
-    let mut command = Network::create_command(cluster.get_host(&mount), std::env::current_exe()?);
-    command.arg(subcommand).arg(cluster.get_directory(&mount)).arg(history_directory).arg(client_index.to_string());
+    let mut command = Network::create_command(cluster.get_host(mount), std::env::current_exe()?);
+    command.arg(subcommand).arg(cluster.get_directory(mount)).arg(history_directory).arg(client_index.to_string());
     Ok(command)
 }
 
-fn wait_for_client(client: &mut Process) -> Result<()> {
+pub fn wait_for_client(client: &mut Process) -> Result<()> {
     let status = retry_until_success(|| client.0.try_wait()?.context("a client's operation does not end"))?;
     ensure!(status.success(), "a client ended with {status}");
     Ok(())

@@ -19,7 +19,7 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
 use crate::content::{BLOCK_SIZE_BYTES, create_checkpoint, fill_block, identify_block};
-use crate::history::{Operation, Recorder, get_time};
+use crate::history::{FIRST_VICTIM_THREAD_ID, Operation, Recorder, get_time};
 
 const SHARED_BLOCK_COUNT: u64 = 2048;
 /// More than one FUSE request holds, so the kernel splits the largest writes.
@@ -79,6 +79,32 @@ pub fn run_load(client: &ClientArguments, metrics_url: &str, is_running: &(dyn F
     })
 }
 
+/// Writes slabs until the mount has ended.
+pub fn run_victim(client: &ClientArguments) -> Result<()> {
+    // A `stat` of the file would ask every mount that has claims.
+    let is_running = || fs::metadata(client.mount_point.join("saved")).is_ok();
+    let file = open_slabs(&client.mount_point)?;
+    Worker::with_thread_id(client, FIRST_VICTIM_THREAD_ID + client.client_index)?.write_slabs(&file, &is_running)
+}
+
+fn open_slabs(mount_point: &Path) -> io::Result<File> {
+    File::options().write(true).create(true).truncate(false).open(mount_point.join("slabs"))
+}
+
+fn fetch_metrics(url: &str) -> Result<String, ureq::Error> {
+    let agent = ureq::Agent::from(ureq::Agent::config_builder().proxy(None).build());
+    agent.get(url).call()?.into_body().read_to_string()
+}
+
+fn find_metric(metrics: &str, name: &str) -> Result<u64> {
+    let value = metrics.lines().find(|line| line.starts_with(name)).and_then(|line| line.rsplit(' ').next());
+    Ok(value.with_context(|| format!("the metrics have no {name}"))?.parse()?)
+}
+
+pub fn read_metric(url: &str, name: &str) -> Result<u64> {
+    find_metric(&fetch_metrics(url)?, name)
+}
+
 /// Reads every block of the shared files and every checkpoint.
 pub fn read_everything(client: &ClientArguments) -> Result<()> {
     let mut worker = Worker::new(client, 0)?;
@@ -101,16 +127,11 @@ impl<'a> Worker<'a> {
     }
 
     fn observe_epochs(&mut self, metrics_url: &str, is_running: &dyn Fn() -> bool) -> Result<()> {
-        let agent = ureq::Agent::from(ureq::Agent::config_builder().proxy(None).build());
         while is_running() {
             let start_time = get_time();
             // A mount that was paused during a request closes the connection.
-            if let Ok(metrics) =
-                agent.get(metrics_url).call().and_then(|response| response.into_body().read_to_string())
-            {
-                let line = metrics.lines().find(|line| line.starts_with("epochfs_client_epoch"));
-                let epoch =
-                    line.and_then(|line| line.rsplit(' ').next()).context("the metrics have no epoch")?.parse()?;
+            if let Ok(metrics) = fetch_metrics(metrics_url) {
+                let epoch = find_metric(&metrics, "epochfs_client_epoch")?;
                 self.recorder.record_event(start_time, Operation::ObserveEpoch { epoch }, None)?;
             }
             thread::sleep(OBSERVATION_INTERVAL);
@@ -140,16 +161,19 @@ impl<'a> Worker<'a> {
     }
 
     fn run_slabs(&mut self, is_running: &dyn Fn() -> bool) -> Result<()> {
-        let file = File::options().write(true).create(true).truncate(false).open(self.mount_point.join("slabs"))?;
+        self.write_slabs(&open_slabs(self.mount_point)?, is_running)
+    }
+
+    fn write_slabs(&mut self, file: &File, is_running: &dyn Fn() -> bool) -> Result<()> {
         while is_running() {
             let block_index = get_time() / SLAB_BLOCK_TIME.as_micros() as u64 + self.generator.random_range(0..3);
             match self.generator.random_range(0..20) {
-                0 => self.sync_blocks(&file)?,
-                _ => self.write_blocks(&file, SLAB_BLOCKS.start + block_index % SLAB_BLOCKS.count() as u64, 1)?,
+                0 => self.sync_blocks(file)?,
+                _ => self.write_blocks(file, SLAB_BLOCKS.start + block_index % SLAB_BLOCKS.count() as u64, 1)?,
             }
             thread::sleep(SLAB_BLOCK_TIME.mul_f64(self.generator.random()));
         }
-        self.sync_blocks(&file)
+        self.sync_blocks(file)
     }
 
     fn sync_blocks(&mut self, file: &File) -> Result<()> {
