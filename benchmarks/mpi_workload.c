@@ -1,10 +1,11 @@
-// Writes three-dimensional variables to one file with MPI-IO or parallel HDF5, and prints one JSON object.
-// Build: mpicc -O2 -o mpi_workload mpi_workload.c $(pkg-config --cflags --libs hdf5-openmpi)
+// Writes three-dimensional variables to one file with MPI-IO, parallel HDF5 or PnetCDF, and prints one JSON object.
+// Build: mpicc -O2 -o mpi_workload mpi_workload.c $(pkg-config --cflags --libs hdf5-openmpi pnetcdf)
 // The ranks divide the two horizontal dimensions. Consecutive ranks share a mount, as they share a node. Each verifies
 // its part through the next mount.
 #include <err.h>
 #include <hdf5.h>
 #include <mpi.h>
+#include <pnetcdf.h>
 #include <stdbool.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -59,20 +60,48 @@ static void transfer_with_hdf5(const char *path, double *values, bool is_read) {
     check_hdf5(H5Fclose(file));
 }
 
+static void check_pnetcdf(int result) {
+    if (result != NC_NOERR) errx(1, "%s", ncmpi_strerror(result));
+}
+
+static void transfer_with_pnetcdf(const char *path, double *values, bool is_read) {
+    int file, dimensions[3], variable;
+    MPI_Offset start[3], shape[3];
+    for (int axis = 0; axis < 3; axis++) start[axis] = tile_start[axis], shape[axis] = tile_shape[axis];
+    check_pnetcdf((is_read ? ncmpi_open : ncmpi_create)(MPI_COMM_WORLD, path, is_read ? NC_NOWRITE : NC_64BIT_DATA, MPI_INFO_NULL, &file));
+    if (!is_read) {
+        for (int axis = 0; axis < 3; axis++)
+            check_pnetcdf(ncmpi_def_dim(file, (const char *[]){"z", "y", "x"}[axis], global_shape[axis], dimensions + axis));
+        for (int index = 0; index < variable_count; index++) {
+            char name[32];
+            snprintf(name, sizeof name, "variable-%d", index);
+            check_pnetcdf(ncmpi_def_var(file, name, NC_DOUBLE, 3, dimensions, &variable));
+        }
+        check_pnetcdf(ncmpi_enddef(file));
+        if (!is_collective) check_pnetcdf(ncmpi_begin_indep_data(file));
+    }
+    for (int index = 0; index < variable_count; index++, values += TILE_VALUE_COUNT)
+        check_pnetcdf(is_read ? ncmpi_get_vara_double_all(file, index, start, shape, values)
+                              : (is_collective ? ncmpi_put_vara_double_all : ncmpi_put_vara_double)(file, index, start, shape, values));
+    check_pnetcdf(ncmpi_close(file));
+}
+
+typedef void transfer_function(const char *path, double *values, bool is_read);
+
 // Returns the seconds from the first rank's open to the last rank's close.
-static double transfer_values(bool uses_hdf5, double *values, bool is_read) {
+static double transfer_values(transfer_function *transfer, double *values, bool is_read) {
     if (chdir(mounts[(rank * mount_count / rank_count + is_read) % mount_count])) err(1, "chdir");
     MPI_Barrier(MPI_COMM_WORLD);
     double start_time = MPI_Wtime();
-    (uses_hdf5 ? transfer_with_hdf5 : transfer_with_mpi_io)("variables", values, is_read);
+    transfer("variables", values, is_read);
     MPI_Barrier(MPI_COMM_WORLD);
     return MPI_Wtime() - start_time;
 }
 
 int main(int argc, char **argv) {
     if (argc < 5 || (variable_count = atoi(argv[3])) < 1)
-        errx(2, "usage: mpi_workload mpi-io|hdf5 collective|independent VARIABLE_COUNT MOUNT...");
-    bool uses_hdf5 = !strcmp(argv[1], "hdf5");
+        errx(2, "usage: mpi_workload mpi-io|hdf5|pnetcdf collective|independent VARIABLE_COUNT MOUNT...");
+    transfer_function *transfer = !strcmp(argv[1], "hdf5") ? transfer_with_hdf5 : !strcmp(argv[1], "pnetcdf") ? transfer_with_pnetcdf : transfer_with_mpi_io;
     is_collective = !strcmp(argv[2], "collective"), mounts = argv + 4, mount_count = argc - 4;
     MPI_Init(&argc, &argv);
     MPI_File_set_errhandler(MPI_FILE_NULL, MPI_ERRORS_ARE_FATAL);
@@ -88,8 +117,8 @@ int main(int argc, char **argv) {
     if (!expected_values || !actual_values) err(1, "allocate %zu bytes", byte_count);
     srand48(rank);
     for (size_t index = 0; index < value_count; index++) expected_values[index] = drand48();
-    double seconds = transfer_values(uses_hdf5, expected_values, false);
-    transfer_values(uses_hdf5, actual_values, true);
+    double seconds = transfer_values(transfer, expected_values, false);
+    transfer_values(transfer, actual_values, true);
     if (memcmp(expected_values, actual_values, byte_count)) errx(1, "rank %d read wrong data", rank);
     if (rank == 0) {
         if (unlink("variables")) err(1, "unlink");
