@@ -17,11 +17,13 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use bytes::Bytes;
+use epochfs_runtime::Buffer;
 use nix::sys::uio::{RemoteIoVec, process_vm_readv};
 use nix::unistd::Pid;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, SemaphorePermit};
 
 use self::data_call::{DataCall, Direction};
 pub use self::thread_paths::get_procfs_thread_id;
@@ -209,6 +211,23 @@ impl CallInspector {
         match DataCall::may_read_memory(system_call).then(|| self.memory_read_permits.try_acquire()).transpose() {
             Ok(_permit) => decode(),
             Err(_) => epochfs_runtime::run_blocking(decode).await,
+        }
+    }
+
+    /// Returns a permit to wait for a FUSE reply on a FUSE thread, unless no other one could then send it.
+    pub fn try_block_fuse_thread(&self) -> Option<SemaphorePermit<'_>> {
+        self.memory_read_permits.try_acquire().ok()
+    }
+
+    /// Returns `length` bytes at `address` in the memory of `thread_id`, which must be waiting for a reply.
+    pub async fn copy_buffer(&self, thread_id: u32, address: u64, length: usize) -> Option<Bytes> {
+        let copy = move || {
+            let mut buffer = Buffer::allocate(length);
+            read_memory(thread_id, address, &mut buffer).map(|()| buffer.into_bytes())
+        };
+        match self.try_block_fuse_thread() {
+            Some(_permit) => copy(),
+            None => epochfs_runtime::run_blocking(copy).await,
         }
     }
 

@@ -1,6 +1,7 @@
 //! Drives the state machine of one regular file's kernel inode. See `docs/kernel-cache.md`.
 
 mod calls;
+mod direct_raise;
 mod own_descriptors;
 mod pages;
 mod probe;
@@ -13,13 +14,16 @@ use std::sync::{Arc, Weak};
 
 use epochfs_client::LeaseGuard;
 use epochfs_client::metadata::{InodeId, Lease};
-use epochfs_kernel_cache::{Action, CallerId, Event, InodeCache, PageLease, Permit, Refusal, Request, RequestId};
+use epochfs_kernel_cache::{
+    Action, CallerId, Event, InodeCache, KernelCall, PageLease, Permit, Refusal, Request, RequestId,
+};
 use fuser::{Errno, FileAttr};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use tokio::sync::oneshot;
+use tokio::sync::{RwLock, RwLockReadGuard, oneshot};
 use tokio::task::AbortHandle;
 
+use self::direct_raise::DirectRaise;
 pub use self::own_descriptors::OWN_HANDLE;
 pub use self::pages::KernelCache;
 pub use self::probe::build_probe_time;
@@ -49,6 +53,7 @@ struct DriverState {
     /// Whether the kernel's inode belongs to an ended session, so that the node ID can name another one.
     is_detached: bool,
     fence: FenceState,
+    direct_raise: DirectRaise,
 }
 
 pub struct KernelFile {
@@ -60,6 +65,8 @@ pub struct KernelFile {
     may_have_fence_size: AtomicBool,
     /// Each running call that needs a descriptor of the file has a receiver.
     descriptor_users: tokio::sync::watch::Sender<()>,
+    /// The task of the pages' lease holds it exclusively, and each parallel write shared.
+    page_exclusion: RwLock<()>,
     pub padding: PagePadding,
     /// The replies to `SEEK_END`, which returns the size that the kernel has when its caller runs again.
     pub seek_replies: PendingReplies,
@@ -118,6 +125,7 @@ impl KernelFile {
             unsent_reply_count: 0,
             is_detached: false,
             fence: FenceState::new(&mount.guard_table),
+            direct_raise: DirectRaise::None,
         };
         Arc::new(Self {
             inode_id: InodeId(attributes.ino.0),
@@ -125,6 +133,7 @@ impl KernelFile {
             state: Mutex::new(state),
             may_have_fence_size: AtomicBool::new(false),
             descriptor_users: Default::default(),
+            page_exclusion: RwLock::default(),
             padding: PagePadding::default(),
             seek_replies: PendingReplies::default(),
             resizing_replies: PendingReplies::default(),
@@ -163,6 +172,11 @@ impl KernelFile {
     fn find_writable_guard(&self) -> Option<LeaseGuard> {
         let state = self.state.lock();
         state.lease_guard.clone().filter(|_| state.cache.get_lease() == Some(PageLease::Exclusive))
+    }
+
+    /// Returns a guard during which the kernel has no pages, unless it can have some or is waiting for them.
+    pub fn try_exclude_pages(&self) -> Option<RwLockReadGuard<'_, ()>> {
+        self.page_exclusion.try_read().ok()
     }
 
     pub fn has_watch(&self) -> bool {
@@ -208,6 +222,9 @@ impl KernelFile {
         if thread_id != 0 {
             state.thread_ids[usize::from(matches!(request, Request::Open { .. }))] = thread_id;
         }
+        if matches!(request, Request::PageRead(_)) {
+            self.observe_direct_raise(state);
+        }
         self.apply_event(state, Event::Requested { id, request, caller: convert_thread_id(thread_id) });
         Ticket { file: self.clone(), id: Some(id), receiver }
     }
@@ -241,6 +258,8 @@ impl KernelFile {
                 state.waiters.remove(&id).map(|sender| sender.send(Ok(permit)));
             }
             Action::Refuse(id, refusal) => _ = state.waiters.remove(&id).map(|sender| sender.send(Err(refusal))),
+            Action::StartCall { id, call: KernelCall::RaiseSize(size), .. }
+                if state.direct_raise.take_call(id, size) => {}
             Action::StartCall { id, call, caller } => {
                 let (file, mount) = (self.clone(), mount.clone());
                 runtime.spawn(async move {
@@ -282,6 +301,7 @@ impl KernelFile {
             }
         };
         let lease = if lease == PageLease::Read { Lease::Read } else { Lease::Exclusive };
+        let _exclusion_guard = self.page_exclusion.write().await;
         self.resizing_replies.wait_until_applied().await;
         let demand = async move { file?.get_file().demand_lease_or_watch(lease).await.ok() };
         let Some(guard) = demand.await else { return send_event(Event::LeaseRefused, None) };

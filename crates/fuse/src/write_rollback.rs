@@ -36,9 +36,7 @@ impl MountState {
         let inode = file.get_inode().clone();
         inode.kernel_file.submit_request(Request::TruncationNotice, 0).finish().await.ok();
         let is_known_call = |call: SystemCall| call.number != libc::SYS_io_uring_enter;
-        if !file.get_file().may_have_remote_changes()
-            || self.inspector.find_system_call(thread_id).is_some_and(is_known_call)
-        {
+        if !file.may_change_without_kernel() || self.inspector.find_system_call(thread_id).is_some_and(is_known_call) {
             return;
         }
         let preparation = async {
@@ -77,7 +75,7 @@ impl MountState {
 
     async fn may_be_rollback(&self, file: &OpenFile, size: u64, is_former_size: bool) -> bool {
         let kernel_file = &file.get_inode().kernel_file;
-        match file.get_file().may_have_remote_changes() {
+        match file.may_change_without_kernel() {
             true if is_former_size => return true,
             false if size > kernel_file.get_upper_bound() => return false,
             _ => {}

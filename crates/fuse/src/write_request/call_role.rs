@@ -56,7 +56,9 @@ impl CallRequest {
             if !(self.is_at_kernel_size || has_append_flag) {
                 return role;
             }
-            if let Some(guard) = file.try_hold_lease(Lease::Exclusive).filter(|_| file.get_known_size() == offset) {
+            if !self.file.get_inode().parallel_writes.is_enabled()
+                && let Some(guard) = file.try_hold_lease(Lease::Exclusive).filter(|_| file.get_known_size() == offset)
+            {
                 return CallRole { _size_guard: Some(guard), ..role };
             }
         }

@@ -57,7 +57,7 @@ impl CallRequest {
     }
 
     fn can_hide_append(&self) -> bool {
-        !self.file.get_file().is_cacheable()
+        !self.file.get_file().is_cacheable() || self.file.get_inode().parallel_writes.is_enabled()
     }
 
     /// Rules out that the next request is an append, if it continues a protected block whose rest is within the file.

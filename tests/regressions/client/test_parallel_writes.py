@@ -1,0 +1,137 @@
+"""The preloaded library's writes bypass the kernel's inode lock, and keep the guarantees of the system call."""
+
+import ctypes
+import errno
+import mmap
+import os
+import resource
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+from harness.access import use_identity
+from harness.cluster import get_json, get_mount_path, get_mount_point, start_cluster
+from harness.environment import MIB, STATE_DIRECTORY
+from harness.files import read_file
+from harness.processes import run_program
+
+LIBRARY_PATH = STATE_DIRECTORY / "libepochfs_preload.so"
+
+
+def start_mounts():
+    """Returns the library's `pwrite`. Its data can be an address."""
+    source_path = Path(__file__).parents[3] / "preload/epochfs_preload.c"
+    run_program("gcc", "-O2", "-shared", "-fPIC", "-o", LIBRARY_PATH, source_path, "-ldl")
+    start_cluster("--servers", 3, "--mounts", 2, "--groups", 16)
+    function = ctypes.CDLL(str(LIBRARY_PATH), use_errno=True).pwrite
+    function.argtypes = [ctypes.c_int, ctypes.c_void_p, ctypes.c_size_t, ctypes.c_int64]
+    function.restype = ctypes.c_ssize_t
+
+    def pwrite(descriptor, data, offset):
+        count = function(descriptor, data, 10 if isinstance(data, int) else len(data), offset)
+        return count if count >= 0 else -ctypes.get_errno()
+
+    return pwrite
+
+
+def count_write_calls():
+    return int(Path("/proc/thread-self/io").read_text().split("syscw: ")[1].split()[0])
+
+
+def open_file(pwrite, mount_index=0, flags=os.O_RDWR):
+    """The first write is a system call."""
+    descriptor = os.open(get_mount_path(mount_index, "file"), flags | os.O_CREAT, 0o666)
+    assert pwrite(descriptor, b"\0", 0) == 1
+    return descriptor
+
+
+@pytest.mark.parametrize("mount_count", [1, 2])
+def test_records_need_no_write_call_and_raise_the_kernel_size(mount_count):
+    pwrite, record_bytes, rank_count = start_mounts(), 47_008, 8
+    descriptors = [open_file(pwrite, rank % mount_count) for rank in range(rank_count)]
+    records = [os.urandom(record_bytes) for _ in range(20 * rank_count)] + [os.urandom(9 * MIB + 1)]
+
+    def write_records(rank):
+        initial_count = count_write_calls()
+        for index in range(rank, len(records), rank_count):
+            assert pwrite(descriptors[rank], records[index], index * record_bytes) == len(records[index])
+        return count_write_calls() - initial_count
+
+    with ThreadPoolExecutor(rank_count) as executor:
+        assert list(executor.map(write_records, range(rank_count))) == [0] * rank_count
+    # At the kernel's size, this call returns 0 without a request.
+    data, target = b"".join(records), os.open(get_mount_path(0, "copy"), os.O_WRONLY | os.O_CREAT)
+    assert os.copy_file_range(descriptors[0], target, 10, len(data) - 10) == 10
+    assert read_file(get_mount_path(1, "file")) == data
+
+
+def test_declined_writes_have_the_result_of_the_system_call():
+    pwrite, path = start_mounts(), get_mount_path(0, "file")
+    descriptor = open_file(pwrite)
+    assert pwrite(os.open(path, os.O_RDONLY), b"1", 0) == -errno.EBADF
+    assert pwrite(descriptor, 4096, 0) == -errno.EFAULT
+    assert pwrite(descriptor, b"1", -1) == -errno.EINVAL
+    assert pwrite(descriptor, b"", 100) == 0
+    assert pwrite(os.open(path, os.O_WRONLY | os.O_APPEND), b"ab", 0) == 2
+    limits = resource.getrlimit(resource.RLIMIT_FSIZE)
+    resource.setrlimit(resource.RLIMIT_FSIZE, (5, limits[1]))
+    count = pwrite(descriptor, b"cdef", 3)
+    resource.setrlimit(resource.RLIMIT_FSIZE, limits)
+    assert (count, read_file(path)) == (2, b"\0abcd")
+
+    local_descriptor = os.open(STATE_DIRECTORY / "local", os.O_RDWR | os.O_CREAT)
+    assert [pwrite(local_descriptor, b"xy", offset) for offset in (0, 2)] == [2, 2]
+    assert os.pread(local_descriptor, 10, 0) == b"xyxy"
+
+
+def test_write_of_another_user_clears_the_setuid_bit():
+    pwrite = start_mounts()
+    descriptor = open_file(pwrite)
+    os.fchmod(descriptor, 0o4777)
+    with use_identity(1000):
+        assert pwrite(descriptor, b"1", 0) == 1
+    assert os.stat(get_mount_path(1, "file")).st_mode & 0o7777 == 0o777
+
+
+def test_stores_to_a_mapping_and_writes_keep_each_other():
+    pwrite = start_mounts()
+    descriptor, write_count = open_file(pwrite), 0
+    os.ftruncate(descriptor, 4096)
+
+    def store_bytes():
+        for index in range(100):
+            # The read on another mount ends the lease of the pages.
+            with mmap.mmap(descriptor, 4096) as mapping:
+                mapping[index] = 1
+            read_file(get_mount_path(1, "file"))
+
+    with ThreadPoolExecutor() as executor:
+        stores = executor.submit(store_bytes)
+        while not stores.done():
+            write_count += 1
+            assert pwrite(descriptor, write_count.to_bytes(8), 100) == 8
+            assert os.pread(descriptor, 8, 100) == write_count.to_bytes(8)
+        stores.result()
+    assert read_file(get_mount_path(1, "file"))[:108] == b"\1" * 100 + write_count.to_bytes(8)
+
+
+def test_append_follows_each_write_that_has_extended_the_file():
+    pwrite = start_mounts()
+    descriptor, counts, append_count = open_file(pwrite), [], 0
+    with ThreadPoolExecutor() as executor:
+        writes = executor.submit(lambda: [counts.append(pwrite(descriptor, b"w", n * MIB)) for n in range(1, 201)])
+        while not writes.done() and append_count < 5000:
+            # Each appended byte is the number of writes that had returned, plus 1.
+            append_count += os.pwritev(descriptor, [bytes([len(counts) + 1])], 0, os.RWF_APPEND)
+    assert counts == [1] * 200
+    parts = [os.pread(descriptor, 5001, index * MIB).rstrip(b"\0") for index in range(201)]
+    assert all(part[:1] == b"w" for part in parts[1:])
+    assert all(max(part[1:], default=0) <= index + 1 for index, part in enumerate(parts))
+    assert sum(len(part[1:]) for part in parts) == append_count
+
+
+def test_preloaded_program_writes_slabs():
+    start_mounts()
+    os.environ["LD_PRELOAD"] = str(LIBRARY_PATH)
+    options = ["--pattern", "slabs", "--ranks", 8, "--size", "8MiB", "--seed", 1, "--phase", "write,verify"]
+    assert get_json("bench", "checkpoint", *map(get_mount_point, range(2)), *options)["verify"]["wrong_bytes"] == 0
