@@ -65,7 +65,7 @@ static void check_pnetcdf(int result) {
 }
 
 static void transfer_with_pnetcdf(const char *path, double *values, bool is_read) {
-    int file, dimensions[3], variable;
+    int file = -1, dimensions[3], variable;
     MPI_Offset start[3], shape[3];
     for (int axis = 0; axis < 3; axis++) start[axis] = tile_start[axis], shape[axis] = tile_shape[axis];
     check_pnetcdf((is_read ? ncmpi_open : ncmpi_create)(MPI_COMM_WORLD, path, is_read ? NC_NOWRITE : NC_64BIT_DATA, MPI_INFO_NULL, &file));
