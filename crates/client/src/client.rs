@@ -72,6 +72,25 @@ impl Client {
         self.shared.session_handle.lock().as_ref().map(|handle| handle.session.clone())
     }
 
+    /// Frees the cached data of a file, so that its next reads go to the storage servers.
+    pub fn discard_cached_data(&self, inode_id: InodeId) {
+        self.shared.resources.read_cache.forget_file(inode_id);
+    }
+
+    /// Like [`Self::discard_cached_data`], for each file that is not open.
+    pub fn discard_data_of_closed_files(&self) {
+        let (session, cache) = (self.find_session(), &self.shared.resources.read_cache);
+        for inode_id in cache.list_files() {
+            if session
+                .as_ref()
+                .and_then(|session| session.find_inode(inode_id))
+                .is_none_or(|inode| !inode.has_handles())
+            {
+                cache.forget_file(inode_id);
+            }
+        }
+    }
+
     /// Returns the epoch of the cached map. It never decreases.
     pub fn get_epoch(&self) -> Epoch {
         self.get_storage_client().get_epoch()

@@ -15,8 +15,8 @@ use tokio::sync::{OwnedRwLockReadGuard, oneshot, watch};
 
 use crate::Error;
 use crate::inode::Inode;
+use crate::read_cache::FileVersion;
 use crate::session::SessionHandle;
-use crate::small_file_cache::FileVersion;
 
 /// Time after which a file that is still open gets its handle.
 const HANDLE_DELAY: Duration = Duration::from_millis(20);

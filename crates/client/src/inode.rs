@@ -3,6 +3,7 @@
 mod allocation;
 mod attributes;
 mod buffer;
+mod cache_scope;
 mod claims;
 mod conditional_write;
 mod extension;
@@ -43,6 +44,7 @@ use tokio::sync::{Notify, RwLock, watch};
 use tokio::time::Instant;
 
 use self::buffer::WriteBuffer;
+use self::cache_scope::CacheScope;
 use self::claims::Claims;
 use self::conditional_write::StripeToken;
 use self::invalidation::InvalidationState;
@@ -101,6 +103,7 @@ struct State {
     was_lease_used: bool,
     /// No guard is created while it is above 0.
     guard_recall_count: usize,
+    cache_scope: CacheScope,
     claims: Claims,
     range_recovery: RangeRecovery,
     size: SizeState,
@@ -129,6 +132,7 @@ impl Inode {
             hold_deadline: None,
             was_lease_used: false,
             guard_recall_count: 0,
+            cache_scope: CacheScope::default(),
             claims: Claims::default(),
             range_recovery: RangeRecovery::default(),
             size: SizeState::new(contents),

@@ -11,7 +11,7 @@ use crate::stride::StrideDetector;
 const MAX_STREAM_COUNT: usize = 8;
 /// Size and alignment of the requests of a long stream.
 pub(crate) const PREFETCH_UNIT_BYTES: u64 = 1 << 20;
-/// A stream of this length is taken for a scan, whose data is not read again.
+/// A stream of this length is taken for a scan, whose data is kept only if it is read again.
 const SCAN_THRESHOLD_BYTES: u64 = 16 << 20;
 
 /// Upper limit of the requests that a strided stream has ahead of its reads.
@@ -24,8 +24,8 @@ pub(crate) struct ReadPlan {
     pub prefetch_end: u64,
     /// Later records of a strided stream to prefetch.
     pub records: Vec<Range<u64>>,
-    /// Whether to evict the data that the read has consumed.
-    pub is_scan: bool,
+    /// For a scan, the file offset from which to evict the data up to the read's end.
+    pub consumed_offset: Option<u64>,
 }
 
 /// Consecutive reads.
@@ -34,6 +34,8 @@ struct Stream {
     range: Range<u64>,
     /// The application's last call, which may consist of several reads.
     call: Range<u64>,
+    call_count: u64,
+    is_scan: bool,
 }
 
 /// The recent streams of one open file, most recent first.
@@ -53,20 +55,26 @@ impl ReadAhead {
         let index = self.streams.iter().position(|stream| stream.range.end == range.start);
         let stream = index.and_then(|index| self.streams.remove(index));
         let stream_start = stream.as_ref().map_or(range.start, |stream| stream.range.start);
+        let (call_count, was_scan) = stream.as_ref().map_or((0, false), |stream| (stream.call_count, stream.is_scan));
         let unfinished_call = stream.map(|stream| stream.call).filter(|call| range.end <= call.end);
+        let call_count = call_count + u64::from(unfinished_call.is_none());
         let call = unfinished_call.unwrap_or(range.start..range.start.saturating_add(call_bytes).max(range.end));
-        let window_bytes = (call.start - stream_start).min(max_window_bytes);
+        // A field is often read as a header and a body, or as whole blocks and a rest.
+        let may_be_field = call_count <= 2 && stream_start > 0 && call.start - stream_start < PREFETCH_UNIT_BYTES;
+        let window_bytes = if may_be_field { 0 } else { (call.start - stream_start).min(max_window_bytes) };
         let window_end = call.end.saturating_add(window_bytes).min(range.end + max_window_bytes);
         let prefetch_end = align_window_end(window_end, window_bytes);
-        self.streams.push_front(Stream { range: stream_start..range.end, call });
-        self.streams.truncate(MAX_STREAM_COUNT);
         let is_scan = range.start - stream_start >= SCAN_THRESHOLD_BYTES;
-        self.strides.record_access(range);
-        self.plan_strided_read(max_window_bytes).unwrap_or(ReadPlan { prefetch_end, records: Vec::new(), is_scan })
+        self.streams.push_front(Stream { range: stream_start..range.end, call, call_count, is_scan });
+        self.streams.truncate(MAX_STREAM_COUNT);
+        let consumed_offset = is_scan.then_some(if was_scan { range.start } else { stream_start });
+        self.strides.record_access(range.clone());
+        let plan = self.plan_strided_read(range.start, max_window_bytes);
+        plan.unwrap_or(ReadPlan { prefetch_end, records: Vec::new(), consumed_offset })
     }
 
-    /// Returns a plan if the last read belongs to a strided stream. The window grows with the stream.
-    fn plan_strided_read(&mut self, max_window_bytes: u64) -> Option<ReadPlan> {
+    /// Returns a plan if the last read, at `offset`, belongs to a strided stream. The window grows with the stream.
+    fn plan_strided_read(&mut self, offset: u64, max_window_bytes: u64) -> Option<ReadPlan> {
         let stride_count = self.strides.stride_count;
         let pattern = self.strides.predict_records(1 + stride_count);
         let Some(pattern) = pattern.filter(|pattern| pattern.record_bytes <= max_window_bytes / 2) else {
@@ -92,7 +100,7 @@ impl ReadAhead {
         }
         self.strided_prefetch_end = records.last().map_or(self.strided_prefetch_end, |record| record.end);
         let is_scan = stride_count.saturating_mul(pattern.record_bytes) >= SCAN_THRESHOLD_BYTES;
-        Some(ReadPlan { prefetch_end: 0, records, is_scan })
+        Some(ReadPlan { prefetch_end: 0, records, consumed_offset: is_scan.then_some(offset) })
     }
 }
 
@@ -116,6 +124,15 @@ mod tests {
         for offset in [0, 9 * MIB, 3 * MIB, 9 * MIB] {
             assert_eq!(read_ahead.plan_read(offset..offset + 4096, 4096, 8 * MIB).prefetch_end, offset + 4096);
         }
+    }
+
+    #[test]
+    fn field_of_two_reads_prefetches_nothing() {
+        let mut read_ahead = ReadAhead::default();
+        let ends = [0, 1, 2].map(|index| MIB + index * BLOCK_SIZE_BYTES).map(|offset| {
+            read_ahead.plan_read(offset..offset + BLOCK_SIZE_BYTES, BLOCK_SIZE_BYTES, 8 * MIB).prefetch_end - MIB
+        });
+        assert_eq!(ends.map(|end| end / BLOCK_SIZE_BYTES), [1, 2, 6]);
     }
 
     #[test]
@@ -157,7 +174,7 @@ mod tests {
                 let end = base + index * MIB;
                 let plan = read_ahead.plan_read(end - MIB..end, MIB, 8 * MIB);
                 assert_eq!(plan.prefetch_end.saturating_sub(end), (index - 1).min(8) * MIB);
-                assert_eq!(plan.is_scan, index > 16);
+                assert_eq!(plan.consumed_offset, (index > 16).then(|| if index == 17 { base } else { end - MIB }));
             }
         }
     }

@@ -3,22 +3,12 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use epochfs_protocol::metadata::{Attributes, Timestamp};
-use epochfs_types::{DataId, Generation};
 use rustc_hash::FxHashMap;
+
+use crate::read_cache::FileVersion;
 
 /// Memory of an entry besides its data.
 const ENTRY_OVERHEAD_BYTES: u64 = 256;
-
-/// Identifies the bytes of a file that has no writer. Every write raises the change time.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub(crate) struct FileVersion(Option<(DataId, Generation)>, u64, Timestamp);
-
-impl From<Attributes> for FileVersion {
-    fn from(attributes: Attributes) -> Self {
-        Self(attributes.contents.map(|contents| contents.get_order_key()), attributes.size, attributes.change_time)
-    }
-}
 
 /// Evicts in the order of insertion.
 #[derive(Default)]
@@ -49,6 +39,8 @@ impl SmallFileCache {
 
 #[cfg(test)]
 mod tests {
+    use epochfs_protocol::metadata::Timestamp;
+
     use super::*;
 
     #[test]

@@ -19,6 +19,12 @@ const FILE_TYPES: [(FileType, fuser::FileType); 7] = [
     (FileType::BlockDevice, fuser::FileType::BlockDevice),
 ];
 
+/// Python's `open` reads `st_blksize` bytes at each seek, so a file without writers has the size of a block.
+fn select_io_bytes(attributes: &Attributes) -> u32 {
+    let is_only_read = attributes.file_type == FileType::Regular && !attributes.has_writers;
+    if is_only_read { epochfs_types::BLOCK_SIZE_BYTES as u32 } else { PREFERRED_IO_BYTES }
+}
+
 pub fn convert_file_type(file_type: FileType) -> fuser::FileType {
     FILE_TYPES.iter().find(|pair| pair.0 == file_type).expect("FILE_TYPES lists every type").1
 }
@@ -71,7 +77,7 @@ pub fn convert_attributes(attributes: &Attributes) -> FileAttr {
         uid: attributes.user_id,
         gid: attributes.group_id,
         rdev: attributes.device,
-        blksize: PREFERRED_IO_BYTES,
+        blksize: select_io_bytes(attributes),
         flags: 0,
     }
 }

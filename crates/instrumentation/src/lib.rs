@@ -107,6 +107,8 @@ pub enum Safeguard {
     ConfirmedReadRetry,
     /// A client discards its cached descriptors whenever it discards the cached data of their range.
     DescriptorCacheScope,
+    /// A client uses the data from an earlier lease only if the file's change time is the same.
+    CachedVersion,
     /// A former member is released only when three members are complete.
     ReleaseRule,
     /// The status counts the copies of data that was written before a group's last release.

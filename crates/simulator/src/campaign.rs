@@ -106,6 +106,7 @@ pub const SAFEGUARDS: &[Safeguard] = &[
     Safeguard::WholeReadRetry,
     Safeguard::ConfirmedReadRetry,
     Safeguard::DescriptorCacheScope,
+    Safeguard::CachedVersion,
     Safeguard::HolderRetirement,
     Safeguard::DrainReportEpoch,
     Safeguard::DegradedExtentReport,

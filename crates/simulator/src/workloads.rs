@@ -4,6 +4,7 @@ mod appends;
 mod demands;
 mod directories;
 mod files;
+mod followers;
 mod handovers;
 mod locks;
 pub mod markers;
@@ -42,6 +43,7 @@ pub struct ActorCounts {
     pub appends: usize,
     pub demands: usize,
     pub directories: usize,
+    pub followers: usize,
     pub handovers: usize,
     pub locks: usize,
     pub markers: usize,
@@ -60,6 +62,7 @@ impl ActorCounts {
             appends: draw_count(2),
             demands: 0,
             directories: draw_count(3),
+            followers: 0,
             handovers: draw_count(2),
             locks: draw_count(2),
             markers: 1,
@@ -111,6 +114,7 @@ impl Workloads {
                 async move { _ = node.run_client(|client| demands.run_step(client)).await }
             });
         }
+        this.add_workload(Arc::new(followers::FollowerWorkload::new(cluster)), counts.followers);
         this.add_workload(Arc::new(locks::LockWorkload::new(cluster)), counts.locks);
         this.add_workload(Arc::new(markers::MarkerWorkload(cluster.clone())), counts.markers);
         this.add_workload(Arc::new(namespace::NamespaceWorkload::new(cluster)), counts.namespace.min(1));
@@ -169,6 +173,7 @@ impl Workloads {
         let node = self.cluster.draw_node(&[NodeKind::Client]);
         let (handovers, demands) = (self.handovers.clone(), self.demands.clone());
         let check_files = |client: Client| async move {
+            client.discard_data_of_closed_files();
             handovers.check_final_state(client.clone()).await;
             demands.check_final_state(client).await;
         };
@@ -183,7 +188,11 @@ impl Workloads {
     async fn check_workloads(&self, workloads: &[Arc<dyn Workload>]) {
         for workload in workloads {
             let node = self.cluster.draw_node(&[NodeKind::Client]);
-            let result = node.run_client(|client| workload.clone().check_final_state(client)).await;
+            let check_stored_data = |client: Client| {
+                client.discard_data_of_closed_files();
+                workload.clone().check_final_state(client)
+            };
+            let result = node.run_client(check_stored_data).await;
             result.expect("no client crashes after the faults");
         }
     }

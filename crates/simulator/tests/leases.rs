@@ -15,3 +15,8 @@ fn grant_before_the_release_of_a_conflicting_lease_is_detected() {
 fn release_of_a_guarded_lease_is_detected() {
     require_failure(Safeguard::LeaseGuardWait, "demands_during_faults", "/demanded-");
 }
+
+#[test]
+fn use_of_data_from_an_older_version_is_detected() {
+    require_failure(Safeguard::CachedVersion, "readers_beside_writers", "/followed-");
+}

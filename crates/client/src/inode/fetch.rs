@@ -4,14 +4,16 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
+use bytes::Bytes;
 use epochfs_data_client::{Reader, get_request_window, split_into_requests};
 use epochfs_map::Layout;
 use epochfs_runtime::start_task;
-use epochfs_types::MAX_EXTENT_BYTES;
+use epochfs_types::{BLOCK_SIZE_BYTES, MAX_EXTENT_BYTES};
 use futures::FutureExt;
 use futures::future::{self, BoxFuture, Shared};
 
 use super::{Inode, split_range};
+use crate::extent_map::get_total_length;
 use crate::read_ahead::{PREFETCH_UNIT_BYTES, ReadPlan};
 use crate::read_cache::{Entries, Fetch, LocationFetch};
 
@@ -35,6 +37,11 @@ fn share_request<T: Clone + Send + Sync + 'static>(
     future::lazy(move |_| start_task(request)).flatten().boxed().shared()
 }
 
+/// Copies a short result, which could keep a larger receive buffer for as long as it is cached.
+fn release_shared_buffers(chunks: Vec<Bytes>) -> Arc<[Bytes]> {
+    if get_total_length(&chunks) < BLOCK_SIZE_BYTES { Arc::new([chunks.concat().into()]) } else { chunks.into() }
+}
+
 impl Inode {
     /// Requests what the cache lacks of `range` and of the read-ahead window, and returns the entries of `range`.
     pub(super) fn start_fetches(
@@ -52,7 +59,8 @@ impl Inode {
         }
         let aligned_window =
             window.start - window.start % CACHE_ALIGNMENT_BYTES..window.end.next_multiple_of(CACHE_ALIGNMENT_BYTES);
-        let mut entries = self.session.resources.read_cache.lock_entries();
+        let (cache, tag) = (&self.session.resources.read_cache, self.get_cache_tag());
+        let mut entries = cache.lock_file(self.id, tag);
         let mut gaps = entries.list_gaps(self.id, aligned_window.start..aligned_window.end.min(size));
         // The alignment only widens a request that is needed anyway.
         gaps.retain(|gap| gap.start < window.end && gap.end > window.start);
@@ -62,9 +70,10 @@ impl Inode {
             new_fetches.extend(self.fill_gaps(&mut entries, settings, gaps));
         }
         let fetches = entries.use_range(self.id, range.clone());
-        if plan.is_scan {
-            entries.remove_consumed(self.id, range.clone());
+        if let Some(start_offset) = plan.consumed_offset {
+            cache.evict_consumed(&mut entries, self.id, start_offset..range.end);
         }
+        entries.set_tag(self.id, tag);
         entries.evict_excess();
         let next_offset = get_request_window(layout, window.end - 1).end;
         let is_stream = window.end - range.end >= PREFETCH_UNIT_BYTES && next_offset < size && !new_fetches.is_empty();
@@ -108,11 +117,11 @@ impl Inode {
             if let Some(locations) = locations
                 && let Some(chunks) = storage.read_located(&*locations.await, &range, reader.session_id).await
             {
-                return Ok(chunks.into());
+                return Ok(release_shared_buffers(chunks));
             }
             let result = session.observe_result(storage.read(layout, range, reader).await)?;
             was_last_read_coded.store(result.is_coded, Relaxed);
-            Ok(result.chunks.into())
+            Ok(release_shared_buffers(result.chunks))
         })
     }
 

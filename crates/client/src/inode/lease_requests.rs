@@ -154,6 +154,7 @@ impl Inode {
             // A recall of the grant waits for the guard of the request, so the waiters get the lease first.
             Ok((Outcome::Demanded(DemandResult { grant, attributes, minimum_epoch, .. }), _request_guard)) => {
                 adopt_lease_epoch(&self.session, minimum_epoch).await;
+                grant.inspect(|grant| self.record_granted_version(grant.lease, grant.granted_by, attributes));
                 self.session.merge_attributes(attributes);
                 let hold_deadline = Instant::now() + start_time.elapsed().clamp(MIN_HOLD_TIME, MAX_HOLD_TIME);
                 {

@@ -12,7 +12,7 @@ use epochfs_runtime::{get_boot_time, spawn};
 use tokio::sync::{OwnedRwLockReadGuard, RwLock};
 
 use super::Session;
-use crate::small_file_cache::FileVersion;
+use crate::read_cache::FileVersion;
 
 /// Time after which a lease is returned, or after which a refused one is requested again.
 const RETENTION_TIME: Duration = Duration::from_secs(1);

@@ -68,14 +68,12 @@ impl KernelFiles {
         self.entries.lock().values().filter_map(|entry| entry.file.clone()).collect()
     }
 
-    pub fn forget_lookups(&self, inode_id: InodeId, lookup_count: u64) {
+    /// Returns whether the kernel has evicted the inode of a regular file.
+    pub fn forget_lookups(&self, inode_id: InodeId, lookup_count: u64) -> bool {
         let mut entries = self.entries.lock();
-        if let Some(entry) = entries.get_mut(&inode_id) {
-            entry.lookup_count = entry.lookup_count.saturating_sub(lookup_count);
-            if entry.lookup_count == 0 {
-                entries.remove(&inode_id);
-            }
-        }
+        let Some(entry) = entries.get_mut(&inode_id) else { return false };
+        entry.lookup_count = entry.lookup_count.saturating_sub(lookup_count);
+        entry.lookup_count == 0 && entries.remove(&inode_id).is_some()
     }
 
     /// Gives the next entry reply for `inode_id` a new state, because it makes the kernel create another inode.

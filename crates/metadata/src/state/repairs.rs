@@ -66,6 +66,10 @@ impl State {
         if let Body::Regular(data) = &mut inode.body {
             data.is_written = true;
         }
+        if self.get_feature_version() >= FeatureVersion::V4 {
+            // Clients take data with an unchanged time for current, and the servers may not know the time of a write.
+            inode.change_time = inode.change_time.get_next();
+        }
         self.count_file_as_allocated(&mut inode);
         self.put_inode(inode_id, &inode);
         if is_uncached_writer {

@@ -115,6 +115,15 @@ pub(super) async fn demands_during_faults(injector: Arc<Injector>) {
     injector.inject_faults(&faults, 2 * FAULT_PERIOD).await;
 }
 
+/// Readers keep data across `close`, and follow a writer's runs, at first without faults.
+pub(super) async fn readers_beside_writers(injector: Arc<Injector>) {
+    use Fault::*;
+    sleep(FAULT_PERIOD / 2).await;
+    injector
+        .inject_faults(&[Crash, Pause, Eviction, InterruptedOpen, Partition, BrokenConnections], FAULT_PERIOD)
+        .await;
+}
+
 /// The leases of the open files pass from their handles to their sessions, between faults.
 pub(super) async fn upgrade_with_open_files(injector: Arc<Injector>) {
     use Fault::*;
