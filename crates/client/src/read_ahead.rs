@@ -24,6 +24,8 @@ pub(crate) struct ReadPlan {
     pub prefetch_end: u64,
     /// Later records of a strided stream to prefetch.
     pub records: Vec<Range<u64>>,
+    /// Whether the read belongs to a stream of separately fetched records.
+    pub is_strided: bool,
     /// For a scan, the file offset from which to evict the data up to the read's end.
     pub consumed_offset: Option<u64>,
 }
@@ -70,7 +72,7 @@ impl ReadAhead {
         let consumed_offset = is_scan.then_some(if was_scan { range.start } else { stream_start });
         self.strides.record_access(range.clone());
         let plan = self.plan_strided_read(range.start, max_window_bytes);
-        plan.unwrap_or(ReadPlan { prefetch_end, records: Vec::new(), consumed_offset })
+        plan.unwrap_or(ReadPlan { prefetch_end, consumed_offset, ..Default::default() })
     }
 
     /// Returns a plan if the last read, at `offset`, belongs to a strided stream. The window grows with the stream.
@@ -100,7 +102,7 @@ impl ReadAhead {
         }
         self.strided_prefetch_end = records.last().map_or(self.strided_prefetch_end, |record| record.end);
         let is_scan = stride_count.saturating_mul(pattern.record_bytes) >= SCAN_THRESHOLD_BYTES;
-        Some(ReadPlan { prefetch_end: 0, records, consumed_offset: is_scan.then_some(offset) })
+        Some(ReadPlan { prefetch_end: 0, records, is_strided: true, consumed_offset: is_scan.then_some(offset) })
     }
 }
 

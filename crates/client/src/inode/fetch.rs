@@ -37,6 +37,10 @@ fn share_request<T: Clone + Send + Sync + 'static>(
     future::lazy(move |_| start_task(request)).flatten().boxed().shared()
 }
 
+fn align_range(range: &Range<u64>, alignment_bytes: u64) -> Range<u64> {
+    range.start - range.start % alignment_bytes..range.end.next_multiple_of(alignment_bytes)
+}
+
 /// Copies a short result, which could keep a larger receive buffer for as long as it is cached.
 fn release_shared_buffers(chunks: Vec<Bytes>) -> Arc<[Bytes]> {
     if get_total_length(&chunks) < BLOCK_SIZE_BYTES { Arc::new([chunks.concat().into()]) } else { chunks.into() }
@@ -57,8 +61,11 @@ impl Inode {
         if self.should_fetch_whole_extents(range, &window) {
             (window.end, settings.unit_bytes) = (get_request_window(layout, window.end - 1).end, MAX_EXTENT_BYTES);
         }
-        let aligned_window =
-            window.start - window.start % CACHE_ALIGNMENT_BYTES..window.end.next_multiple_of(CACHE_ALIGNMENT_BYTES);
+        // The holders of coded data send whole blocks anyway.
+        let is_coded = self.was_last_read_coded.load(Relaxed);
+        let aligned_window = align_range(&window, if is_coded { BLOCK_SIZE_BYTES } else { CACHE_ALIGNMENT_BYTES });
+        // The first and the last block of a record can also belong to those of the other ranks on this client.
+        let shares_blocks = is_coded && plan.is_strided && self.count_handles() > 1;
         let (cache, tag) = (&self.session.resources.read_cache, self.get_cache_tag());
         let mut entries = cache.lock_file(self.id, tag);
         let mut gaps = entries.list_gaps(self.id, aligned_window.start..aligned_window.end.min(size));
@@ -66,11 +73,12 @@ impl Inode {
         gaps.retain(|gap| gap.start < window.end && gap.end > window.start);
         let mut new_fetches = self.fill_gaps(&mut entries, settings, gaps);
         for record in plan.records.iter().filter(|record| record.start < size) {
+            let record = align_range(record, if shares_blocks { BLOCK_SIZE_BYTES } else { 1 });
             let gaps = entries.list_gaps(self.id, record.start..record.end.min(size));
             new_fetches.extend(self.fill_gaps(&mut entries, settings, gaps));
         }
         let fetches = entries.use_range(self.id, range.clone());
-        if let Some(start_offset) = plan.consumed_offset {
+        if let Some(start_offset) = plan.consumed_offset.filter(|_| !shares_blocks) {
             cache.evict_consumed(&mut entries, self.id, start_offset..range.end);
         }
         entries.set_tag(self.id, tag);
