@@ -29,6 +29,7 @@ mod sync;
 mod watched_pages;
 mod write;
 mod write_fence;
+mod write_turns;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -54,6 +55,7 @@ use self::lease_queue::LeaseQueue;
 use self::locks::LockState;
 use self::range_recovery::RangeRecovery;
 use self::size::SizeState;
+use self::write_turns::WriteTurns;
 use crate::Error;
 use crate::session::Session;
 use crate::write_budget::FlushTimer;
@@ -106,6 +108,7 @@ struct State {
     cache_scope: CacheScope,
     claims: Claims,
     range_recovery: RangeRecovery,
+    write_turns: WriteTurns,
     size: SizeState,
     invalidation: InvalidationState,
     buffer: WriteBuffer,
@@ -135,6 +138,7 @@ impl Inode {
             cache_scope: CacheScope::default(),
             claims: Claims::default(),
             range_recovery: RangeRecovery::default(),
+            write_turns: WriteTurns::default(),
             size: SizeState::new(contents),
             invalidation: InvalidationState::default(),
             buffer: WriteBuffer::default(),

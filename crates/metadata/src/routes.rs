@@ -82,6 +82,9 @@ impl Routes<'_> {
             "recall_claims",
             |leader, request: RecallClaims| async move { leader.recall_claims(request).await },
         );
+        self.add_method("check_followers", |leader, request: CheckFollowers| async move {
+            leader.check_followers(request).await
+        });
         self.add_method("check_only_writers", |leader, request: CheckOnlyWriters| async move {
             leader.check_only_writers(request).await
         });

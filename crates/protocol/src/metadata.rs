@@ -129,6 +129,7 @@ crate::define_methods! {
     502, Client: CloseSession => MetadataResponse<()>;
     503, Client: ReportSize => MetadataResponse<()>;
     504, Client: ClaimRanges => MetadataResponse<Option<RangeGrant>>;
+    508, Client: CheckFollowers => MetadataResponse<bool>;
     510, Client: Mutate => MetadataResponse<Outcome>;
     511, Client: MutateBefore => MetadataResponse<Outcome>;
     512, Client: MutateBatch => MetadataResponse<Vec<Result<Outcome, MetadataError>>>;

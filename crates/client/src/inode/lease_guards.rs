@@ -52,6 +52,10 @@ impl State {
         self.lease.satisfies(demand)
     }
 
+    fn has_unused_range_handle(&self) -> bool {
+        self.lease == Lease::Range && !self.lease_queue.uses_session_lease() && !self.size.has_written()
+    }
+
     pub(super) fn fail_waiters(&mut self, error: &Error) {
         for sender in self.lease_queue.take_waiters(|_| true) {
             // The call may have been cancelled.
@@ -113,7 +117,11 @@ impl Inode {
     }
 
     /// Waits for a lease that satisfies `demand`. It is cancel-safe. The lease lock must not be held.
-    pub async fn hold_lease(self: &Arc<Self>, demand: LeaseDemand) -> Result<LeaseGuard, Error> {
+    pub async fn hold_lease(self: &Arc<Self>, mut demand: LeaseDemand) -> Result<LeaseGuard, Error> {
+        // Many programs open their input for writing too. A client that does write then makes the file `Uncached`.
+        if demand == LeaseDemand::Read && self.has_lease_demands() && self.state.lock().has_unused_range_handle() {
+            demand = LeaseDemand::CachedRead;
+        }
         let mut backoff = Backoff::new(INITIAL_UPGRADE_INTERVAL, MAX_UPGRADE_INTERVAL);
         loop {
             self.session.check_active()?;
@@ -170,7 +178,14 @@ impl Inode {
         let mut _guard = None;
         loop {
             let lease_guard = acquire_lock().await;
-            if self.state.lock().try_use_lease(demand) {
+            let (is_satisfied, grant) = {
+                let state = &mut *self.state.lock();
+                (state.try_use_lease(demand), state.lease_queue.get_grant())
+            };
+            if is_satisfied {
+                if demand != LeaseDemand::Read && grant.is_some_and(|grant| grant.lease == Lease::Uncached) {
+                    self.request_turn_if_due();
+                }
                 return Ok(lease_guard);
             }
             drop((lease_guard, _guard.take()));

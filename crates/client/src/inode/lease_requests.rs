@@ -111,6 +111,7 @@ impl Inode {
 
     /// Stops using the lease, and releases it unless a demand can do that. `lease_request_mutex` must be held.
     async fn suspend_lease(self: &Arc<Self>) -> Result<(), Error> {
+        self.wait_for_turn_end().await;
         let hold_deadline = self.state.lock().hold_deadline.take();
         if let Some(deadline) = hold_deadline {
             tokio::time::timeout_at(deadline, self.guards.closed()).await.ok();
@@ -160,6 +161,7 @@ impl Inode {
                 {
                     let state = &mut *self.state.lock();
                     state.hold_deadline = Some(hold_deadline);
+                    state.write_turns.record_grant(grant, demand, state.size.get_cursor(), Instant::now());
                     state.invalidation.was_shared |= grant.is_none_or(|grant| grant.sharing != Sharing::None);
                 }
                 self.finish_lease_request(grant);

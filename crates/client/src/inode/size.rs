@@ -14,6 +14,12 @@ pub(super) struct ChangeCursor {
     written_bytes: u64,
 }
 
+impl ChangeCursor {
+    pub fn count_changes_since(self, earlier: Self) -> u64 {
+        self.change_count - earlier.change_count
+    }
+}
+
 #[derive(Debug)]
 pub(super) struct SizeState {
     pub bounds: SizeBounds,

@@ -11,6 +11,7 @@ mod confirmation;
 mod data_loss;
 mod deferred_opens;
 mod directory_leases;
+mod followers;
 mod identity;
 mod inherited_leases;
 mod invalidations;

@@ -6,7 +6,7 @@ use epochfs_protocol::metadata::{
 };
 use epochfs_raft::StateError;
 use epochfs_runtime::{Safeguard, is_safeguard_enabled, record_coverage};
-use epochfs_types::{RequestId, SessionId};
+use epochfs_types::{FeatureVersion, RequestId, SessionId};
 
 use super::directory::Bucket;
 use super::holder_index::Property;
@@ -107,6 +107,13 @@ impl State {
         file.into_iter().flat_map(|file| file.holders.keys().copied()).collect()
     }
 
+    /// Returns the other sessions that have a lease on the file, if only `writer_id` has it open for writing.
+    pub fn list_followers(&self, inode_id: InodeId, writer_id: SessionId) -> Option<Vec<SessionId>> {
+        let file = self.open_files.get(&inode_id).filter(|file| file.index.count_holders(Property::HasWriter) == 1)?;
+        let follower_ids = file.index.granted_ids.iter().copied().filter(|id| *id != writer_id);
+        file.find_holder(writer_id)?.has_writer().then(|| follower_ids.collect())
+    }
+
     /// Returns the number of sessions that have the file open.
     pub fn count_file_holders(&self, inode_id: InodeId) -> usize {
         self.open_files.get(&inode_id).map_or(0, |file| file.holders.len())
@@ -154,7 +161,11 @@ impl State {
         let Ok(handle) = self.get_handle(inode_id, session_id, handle_id) else { return false };
         let file = &self.open_files[&inode_id];
         let has_conflict = match handle.lease {
-            Lease::Suspended => file.is_open_excluded(session_id, handle.is_writer),
+            Lease::Suspended => {
+                // The holder of a `Range` handle announces no unsaved growth.
+                let has_range_handles = file.summary.are_handles_suspended && file.summary.has_range_lease;
+                file.is_open_excluded(session_id, handle.is_writer) || (!handle.is_writer && has_range_handles)
+            }
             lease => {
                 file.summary.is_exclusive_elsewhere(session_id)
                     || (handle.is_uncached_writer() && file.summary.has_read_lease)
@@ -257,12 +268,13 @@ impl State {
 
     fn add_handle(&mut self, caller: Caller, inode_id: InodeId, inode: &Inode, access: Access) -> StateResult<Opened> {
         let is_writer = access != Access::Read;
+        let has_demands = self.get_feature_version() >= FeatureVersion::V4;
         let file = self.open_files.entry(inode_id).or_default();
+        let uses_session_leases = file.index.has_holder(Property::UsesSessionLease)
+            || (has_demands && file.would_end_caching(caller.session_id, is_writer));
         file.may_lack_name |= inode.link_count == 0;
         let (lease, session_lease) = match file.find_holder(caller.session_id) {
-            _ if !file.index.has_holder(Property::UsesSessionLease) => {
-                (file.select_lease(caller.session_id, is_writer), None)
-            }
+            _ if !uses_session_leases => (file.select_lease(caller.session_id, is_writer), None),
             Some(holder) => (Lease::Suspended, holder.session_lease.or(Some(SessionLease::Suspended))),
             None => (Lease::Suspended, Some(file.select_initial_lease(caller.request_id, is_writer))),
         };

@@ -1,4 +1,5 @@
-//! The holders of one file, and the rules for the leases of handles, which opens get until the first demand.
+//! The holders of one file, and the rules for the leases of handles, which opens get until the first demand,
+//! or until readers and writers meet.
 
 use std::collections::BTreeMap;
 
@@ -234,12 +235,20 @@ impl OpenFile {
         }
     }
 
+    /// Returns whether a new handle of `session_id` would make the file's first `Uncached` writer, by its mode alone.
+    pub fn would_end_caching(&self, session_id: SessionId, is_writer: bool) -> bool {
+        self.select_lease(session_id, is_writer) == Lease::Uncached
+            && !self.summary.has_uncached_writer
+            && !self.status.has_deferred_trim
+    }
+
     /// Returns the recalls that are outstanding now, and were not with `old_summary`.
     pub fn list_recalls(&self, inode_id: InodeId, old_summary: Summary) -> Vec<(SessionId, Notification)> {
         let (summary, mut recalls) = (self.summary, Vec::new());
         // While a lease is recalled, no lease of that type is granted, so each handle needs only one recall.
         for lease in [Lease::Exclusive, Lease::Read, Lease::Range] {
             if self.index.has_holder(Property::HasHandleLease)
+                && !summary.are_handles_suspended
                 && summary.is_recalled(lease)
                 && !old_summary.is_recalled(lease)
             {

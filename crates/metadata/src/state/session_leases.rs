@@ -1,7 +1,7 @@
 //! Leases that belong to a session and move on demand. See `journal/design/leases-on-demand.md`.
 //!
 //! Invariant: all grants of a file have the same lease, at most one is `Exclusive`, and none exists beside a lease of
-//! a handle. Handles have leases only from opens before the file's first demand.
+//! a handle. Handles have leases only from opens before any session of the file has its own.
 
 use epochfs_protocol::metadata::{
     DemandResult, Grant, InodeId, Lease, LeaseDemand, MetadataError, Notification, Sharing, SizeCommit,

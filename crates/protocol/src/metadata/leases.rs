@@ -2,10 +2,10 @@
 
 use std::cmp::Ordering;
 
-use epochfs_types::{Epoch, RequestId};
+use epochfs_types::{Epoch, RequestId, SessionId};
 use serde::{Deserialize, Serialize};
 
-use super::{Attributes, Contents};
+use super::{Attributes, Contents, InodeId};
 
 /// What a client may do with a file's data. The order is `Suspended`, `Uncached`, `Range`, `Read`, `Exclusive`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -111,4 +111,15 @@ pub struct DemandResult {
     pub attributes: Attributes,
     /// The client reaches this epoch before its next read or write.
     pub minimum_epoch: Epoch,
+}
+
+/// Returns whether the caller is the file's only writer, and the few other sessions with a lease have just answered.
+///
+/// It is a hint that a demand for the `Exclusive` lease would be granted soon. It needs feature version 4.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CheckFollowers {
+    /// The caller.
+    pub session_id: SessionId,
+    /// The file.
+    pub inode_id: InodeId,
 }
