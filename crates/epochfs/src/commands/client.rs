@@ -2,7 +2,7 @@
 
 use anyhow::{Result, ensure};
 use epochfs_admin::{ClientView, Service};
-use epochfs_protocol::metadata::EvictClient;
+use epochfs_protocol::metadata::{EvictClient, MetadataError};
 
 use crate::arguments::GlobalArguments;
 use crate::output::{format_bytes, format_table, print_message};
@@ -40,7 +40,8 @@ impl ClientCommand {
             print_message(format_args!("Waiting until session {} no longer uses its cache.", request.session_id));
             // A new leader does not know of an earlier request.
             while admin.list_clients().await?.iter().any(|other| other.session_id == request.session_id) {
-                admin.call_service(Service::Metadata, &request).await??;
+                let result = admin.call_service(Service::Metadata, &request).await?;
+                result.or_else(|error| if error == MetadataError::Pending { Ok(()) } else { Err(error) })?;
                 tokio::time::sleep(POLL_INTERVAL).await;
             }
         }
