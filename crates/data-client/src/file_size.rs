@@ -75,7 +75,7 @@ impl StorageClient {
     }
 
     /// Returns the replies of the members of all groups at one epoch.
-    async fn call_all_members<T, M: Relayable<Response = Result<T, Refusal>>>(
+    pub(crate) async fn call_all_members<T, M: Relayable<Response = Result<T, Refusal>>>(
         &self,
         build_request: impl Fn(Fence) -> M,
     ) -> Result<Vec<T>, DataError> {

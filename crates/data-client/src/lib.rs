@@ -12,6 +12,7 @@ mod claims;
 mod client;
 mod error;
 mod file_size;
+mod holes;
 mod lane;
 mod lane_monitor;
 mod link;

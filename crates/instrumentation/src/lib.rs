@@ -109,6 +109,8 @@ pub enum Safeguard {
     DescriptorCacheScope,
     /// A client uses the data from an earlier lease only if the file's change time is the same.
     CachedVersion,
+    /// A primary that lacks versions lets no search for data skip its group.
+    CompleteHoleSearch,
     /// A former member is released only when three members are complete.
     ReleaseRule,
     /// The status counts the copies of data that was written before a group's last release.

@@ -7,8 +7,8 @@ use crate::allocation::{ListStoredRanges, WithholdSpace};
 use crate::claims::{OpenClaimTable, RequestClaim};
 use crate::coding::{CheckFragments, PutFragment};
 use crate::storage::{
-    Fence, FindStoredFiles, GetEndOffset, GetEndOffsets, LockRange, Read, Refusal, Truncate, UnlockRange, Write,
-    WriteStage,
+    Fence, FindNextExtent, FindStoredFiles, GetEndOffset, GetEndOffsets, LockRange, Read, Refusal, Truncate,
+    UnlockRange, Write, WriteStage,
 };
 use crate::{Method, Role};
 
@@ -85,5 +85,5 @@ macro_rules! implement_relayable {
 }
 
 implement_relayable!(Truncate, GetEndOffset, GetEndOffsets, FindStoredFiles, PutFragment, CheckFragments);
-implement_relayable!(OpenClaimTable, RequestClaim);
+implement_relayable!(OpenClaimTable, RequestClaim, FindNextExtent);
 implement_relayable!(LockRange, UnlockRange, WithholdSpace, ListStoredRanges);

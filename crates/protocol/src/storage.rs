@@ -26,6 +26,7 @@ crate::define_methods! {
     146, Server: FindStoredFiles => Result<Vec<StoredFiles>, Refusal>;
     147, Server: GetEndOffsets => Result<Vec<WriteSummary>, Refusal>;
     150, Administrator: SurveyGroups => Result<Vec<GroupSurvey>, Refusal>;
+    172, Client: FindNextExtent => Result<u64, Refusal>;
 }
 
 /// Names the map that the sender used, and the server that it chose from that map.
@@ -330,6 +331,19 @@ pub struct StoredFiles {
     pub missing_versions: Vec<VersionRange>,
     /// Bit `i` is set if the copy has an extent of `data_ids[i]`, or if the group may have lost one.
     pub file_mask: u128,
+}
+
+/// Returns an offset up to which the groups whose primary is the receiver have no extent of a file, from `offset` on.
+///
+/// It needs feature version 4.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FindNextExtent {
+    /// The sender's map.
+    pub fence: Fence,
+    /// The file's contents.
+    pub data_id: DataId,
+    /// The file offset at which the search starts.
+    pub offset: u64,
 }
 
 /// Summarizes the file's shared writes, over the groups whose primary is the receiver.

@@ -107,6 +107,7 @@ pub const SAFEGUARDS: &[Safeguard] = &[
     Safeguard::ConfirmedReadRetry,
     Safeguard::DescriptorCacheScope,
     Safeguard::CachedVersion,
+    Safeguard::CompleteHoleSearch,
     Safeguard::HolderRetirement,
     Safeguard::DrainReportEpoch,
     Safeguard::DegradedExtentReport,

@@ -10,6 +10,7 @@ mod locks;
 pub mod markers;
 mod namespace;
 mod slabs;
+mod sparse;
 mod streams;
 mod times;
 mod tracked_file;
@@ -49,6 +50,7 @@ pub struct ActorCounts {
     pub markers: usize,
     pub namespace: usize,
     pub slabs: usize,
+    pub sparse: usize,
     pub streams: usize,
     pub times: usize,
 }
@@ -68,6 +70,7 @@ impl ActorCounts {
             markers: 1,
             namespace: draw_count(1),
             slabs: 0,
+            sparse: 0,
             streams: draw_count(4),
             times: draw_count(3),
         };
@@ -119,6 +122,7 @@ impl Workloads {
         this.add_workload(Arc::new(markers::MarkerWorkload(cluster.clone())), counts.markers);
         this.add_workload(Arc::new(namespace::NamespaceWorkload::new(cluster)), counts.namespace.min(1));
         this.add_workload(Arc::new(slabs::SlabWorkload::new(cluster)), counts.slabs);
+        this.add_workload(Arc::new(sparse::SparseWorkload::new(cluster)), counts.sparse);
         this.add_workload(Arc::new(streams::StreamWorkload::new(cluster)), counts.streams);
         this.add_workload(Arc::new(times::TimeWorkload::new(cluster)), counts.times);
         this

@@ -20,3 +20,8 @@ fn release_of_a_guarded_lease_is_detected() {
 fn use_of_data_from_an_older_version_is_detected() {
     require_failure(Safeguard::CachedVersion, "readers_beside_writers", "/followed-");
 }
+
+#[test]
+fn hole_search_on_an_incomplete_primary_is_detected() {
+    require_failure(Safeguard::CompleteHoleSearch, "seeks_during_changes", "skipped data");
+}

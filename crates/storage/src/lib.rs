@@ -36,6 +36,7 @@ mod map_follower;
 mod map_offer;
 mod map_saver;
 mod metrics;
+mod next_extent;
 mod node;
 mod pacer;
 mod peer;

@@ -11,7 +11,7 @@ use epochfs_protocol::allocation::{ListStoredRanges, WithholdSpace};
 use epochfs_protocol::claims::{OpenClaimTable, RequestClaim};
 use epochfs_protocol::coding::{CheckFragments, PutFragment, ReadFragment};
 use epochfs_protocol::storage::{
-    FindStoredFiles, GetEndOffset, GetEndOffsets, LockRange, Read, Truncate, UnlockRange, Write,
+    FindNextExtent, FindStoredFiles, GetEndOffset, GetEndOffsets, LockRange, Read, Truncate, UnlockRange, Write,
 };
 use epochfs_runtime::get_read_executor;
 use epochfs_transport::{Request, Responder, Router, ServiceClient};
@@ -174,6 +174,7 @@ impl Server {
         routes.add_handler(&self.relay, Relay::handle_relayed::<GetEndOffset>);
         routes.add_handler(&self.relay, Relay::handle_relayed::<GetEndOffsets>);
         routes.add_handler(&self.relay, Relay::handle_relayed::<FindStoredFiles>);
+        routes.add_handler(&self.relay, Relay::handle_relayed::<FindNextExtent>);
         routes.add_handler(&self.relay, Relay::handle_relayed::<PutFragment>);
         routes.add_handler(&self.relay, Relay::handle_relayed::<ReadFragment>);
         routes.add_handler(&self.relay, Relay::handle_relayed::<CheckFragments>);
@@ -199,6 +200,7 @@ impl Server {
         routes.add_method(&self.end_offsets, EndOffsets::handle_get_end_offset);
         routes.add_method(&self.end_offsets, EndOffsets::handle_get_end_offsets);
         routes.add_method(&self.node, Node::handle_find_stored_files);
+        routes.add_method(&self.node, Node::handle_find_next_extent);
         routes.add_method(&self.node, Node::handle_list_stored_ranges);
         routes.add_method(&self.scrubber, Scrubber::handle_verify_groups);
         routes.add_method(&self.node, Node::handle_survey_groups);

@@ -228,6 +228,11 @@ impl<M: GroupMetadata> GroupGuard<'_, M> {
         self.state.index.find_files(sorted_data_ids)
     }
 
+    /// Returns the lowest offset from `offset` on at which the file has an unstaged extent.
+    pub fn find_next_offset(&self, data_id: DataId, offset: u64) -> Option<u64> {
+        self.state.index.find_next_offset(data_id, offset)
+    }
+
     /// Returns the payload bytes of the group's extents, without the staged ones.
     pub fn get_stored_bytes(&self) -> u64 {
         self.state.index.get_stored_bytes()

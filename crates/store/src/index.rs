@@ -105,6 +105,13 @@ impl ExtentIndex {
         [self.durable_view.find_files(sorted_data_ids), self.tail_view.find_files(sorted_data_ids)].concat()
     }
 
+    pub fn find_next_offset(&self, data_id: DataId, offset: u64) -> Option<u64> {
+        [&self.durable_view, &self.tail_view]
+            .into_iter()
+            .filter_map(|view| view.find_next_offset(data_id, offset))
+            .min()
+    }
+
     pub fn resolve_range(&self, data_id: DataId, range: Range<u64>) -> Vec<(Range<u64>, StoredExtent)> {
         let mut pieces = Vec::new();
         let mut next_offset = range.start;

@@ -97,6 +97,12 @@ impl View {
         indexes
     }
 
+    /// Returns the lowest offset from `offset` on that lies in a piece with data.
+    pub fn find_next_offset(&self, data_id: DataId, offset: u64) -> Option<u64> {
+        let mut pieces = self.pieces.range((data_id, offset.checked_add(1)?)..=(data_id, u64::MAX));
+        pieces.find(|(_, (_, extent))| extent.get_extent().kind.has_data()).map(|(_, (start, _))| offset.max(*start))
+    }
+
     /// Returns the files that have pieces, in ascending order.
     pub fn list_files(&self) -> impl Iterator<Item = DataId> {
         std::iter::successors(self.find_next_file(DataId(0)), |id| self.find_next_file(DataId(id.0.checked_add(1)?)))

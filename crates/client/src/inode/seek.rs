@@ -5,11 +5,13 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use epochfs_data_client::split_into_requests;
+use epochfs_data_client::{get_request_window, split_into_requests};
 use epochfs_map::Layout;
 use epochfs_protocol::metadata::LeaseDemand;
-use epochfs_types::{BLOCK_SIZE_BYTES, MAX_EXTENT_BYTES};
+use epochfs_runtime::record_coverage;
+use epochfs_types::{BLOCK_SIZE_BYTES, FeatureVersion, MAX_EXTENT_BYTES};
 use futures::{StreamExt, TryStreamExt, stream};
+use tokio::sync::RwLockReadGuard;
 
 use super::Inode;
 use crate::Error;
@@ -34,13 +36,28 @@ fn get_data_end(layout: Layout, piece: &Range<u64>, stored_end_offset: u64) -> u
 }
 
 impl Inode {
-    pub async fn seek_data(self: &Arc<Self>, offset: u64) -> Result<Option<u64>, Error> {
+    pub async fn seek_data(self: &Arc<Self>, mut offset: u64) -> Result<Option<u64>, Error> {
         let attributes = self.refresh_attributes().await?;
         if offset >= attributes.size {
             return Ok(None);
         }
-        let found = self.search_pieces(offset..attributes.size, |piece, data_end| data_end > piece.start).await?;
-        Ok(found.map(|data_range| data_range.start))
+        let _lease_guard = self.begin_search().await?;
+        let (layout, storage) = (self.get_layout(), &self.session.resources.storage);
+        // The probes before a query cost as many requests as the query.
+        let mut piece_count = storage.count_servers().max(MAX_CONCURRENT_REQUEST_COUNT);
+        while offset < attributes.size {
+            let pieces = split_into_requests(layout, offset..attributes.size).take(piece_count);
+            let end_offset = pieces.last().map_or(attributes.size, |piece| piece.end);
+            let found = self.search_pieces(offset..end_offset, |piece, data_end| data_end > piece.start).await?;
+            if found.is_some() || end_offset == attributes.size {
+                return Ok(found.map(|data_range| data_range.start));
+            }
+            offset = self.skip_hole(end_offset, attributes.size).await;
+            if offset == end_offset {
+                piece_count *= 2;
+            }
+        }
+        Ok(None)
     }
 
     pub async fn seek_hole(self: &Arc<Self>, offset: u64) -> Result<Option<u64>, Error> {
@@ -48,6 +65,7 @@ impl Inode {
         if offset >= attributes.size {
             return Ok(None);
         }
+        let _lease_guard = self.begin_search().await?;
         let end_offset = attributes.size.min(offset + get_search_interval(self.get_layout()));
         let found = self.search_pieces(offset..end_offset, |piece, data_end| data_end < piece.end).await?;
         Ok(Some(found.map_or(attributes.size, |data_range| data_range.end)))
@@ -63,6 +81,28 @@ impl Inode {
         probes.try_fold(0, async |sum, probe| Ok(sum + probe.stored_bytes)).await.unwrap_or(0)
     }
 
+    async fn begin_search(self: &Arc<Self>) -> Result<RwLockReadGuard<'_, ()>, Error> {
+        self.sync(self.get_error_count()).await?;
+        // Other clients may have buffered writes.
+        self.lock_lease_shared(LeaseDemand::Read).await
+    }
+
+    /// Returns the start of the first piece from `offset` on that may count as data, or `size`.
+    async fn skip_hole(&self, offset: u64, size: u64) -> u64 {
+        if *self.session.feature_version.lock() < FeatureVersion::V4 {
+            return offset;
+        }
+        let (layout, storage) = (self.get_layout(), &self.session.resources.storage);
+        let interval_bytes = get_search_interval(layout);
+        let limit = offset.saturating_sub(BLOCK_SIZE_BYTES).max(1).next_multiple_of(interval_bytes);
+        let hole_end = storage.find_hole_end(layout.data_id, offset).await.min(limit);
+        if hole_end >= size {
+            return size;
+        }
+        record_coverage("seek: hole skipped");
+        get_request_window(layout, hole_end).start.max(offset)
+    }
+
     /// Finds the first piece of `range` that `is_match` accepts, given the end offset of the data in it.
     /// Returns the piece up to that offset.
     async fn search_pieces(
@@ -70,9 +110,6 @@ impl Inode {
         range: Range<u64>,
         is_match: fn(&Range<u64>, u64) -> bool,
     ) -> Result<Option<Range<u64>>, Error> {
-        self.sync(self.get_error_count()).await?;
-        // Other clients may have buffered writes.
-        let _lease_guard = self.lock_lease_shared(LeaseDemand::Read).await?;
         let (layout, session, reader) = (self.get_layout(), &self.session, self.get_reader());
         let probe_piece = |piece: Range<u64>| async move {
             let result = session.resources.storage.probe_range(layout, piece.clone(), reader).await;

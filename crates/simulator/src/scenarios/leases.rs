@@ -124,6 +124,15 @@ pub(super) async fn readers_beside_writers(injector: Arc<Injector>) {
         .await;
 }
 
+/// Searches for data skip holes while groups get new primaries.
+pub(super) async fn seeks_during_changes(injector: Arc<Injector>) {
+    use Fault::*;
+    sleep(FAULT_PERIOD / 4).await;
+    injector
+        .inject_faults(&[AddServers, DrainServers, PauseMigration, Crash, Partition, EmptyDisk], FAULT_PERIOD)
+        .await;
+}
+
 /// The leases of the open files pass from their handles to their sessions, between faults.
 pub(super) async fn upgrade_with_open_files(injector: Arc<Injector>) {
     use Fault::*;
