@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use epochfs_protocol::metadata::{Lease, LeaseDemand, LockMode, MetadataError};
 use epochfs_runtime::{Backoff, Safeguard, is_safeguard_enabled, spawn};
+use epochfs_types::BLOCK_SIZE_BYTES;
 use epochfs_types::FeatureVersion;
 use tokio::sync::{RwLockReadGuard, RwLockWriteGuard, oneshot};
 use tokio::time::Instant;
@@ -119,7 +120,8 @@ impl Inode {
     /// Waits for a lease that satisfies `demand`. It is cancel-safe. The lease lock must not be held.
     pub async fn hold_lease(self: &Arc<Self>, mut demand: LeaseDemand) -> Result<LeaseGuard, Error> {
         // Many programs open their input for writing too. A client that does write then makes the file `Uncached`.
-        if demand == LeaseDemand::Read && self.has_lease_demands() && self.state.lock().has_unused_range_handle() {
+        let is_worth_caching = || self.has_lease_demands() && self.get_latest_size() > BLOCK_SIZE_BYTES;
+        if demand == LeaseDemand::Read && is_worth_caching() && self.state.lock().has_unused_range_handle() {
             demand = LeaseDemand::CachedRead;
         }
         let mut backoff = Backoff::new(INITIAL_UPGRADE_INTERVAL, MAX_UPGRADE_INTERVAL);
