@@ -30,9 +30,10 @@ def test_call_does_not_wait_for_a_delayed_truncation(call_name, has_paused_mount
     start_cluster("--servers", 3, "--mounts", 2, "--groups", 8)
     write_file(get_mount_path(0, "shared"), b"a" * MIB)
     write_file(get_mount_path(0, "private"), b"line\n")
-    os.open(get_mount_path(1, "shared"), os.O_RDONLY)
+    reader = os.open(get_mount_path(1, "shared"), os.O_RDONLY)
     shared = os.open(get_mount_path(0, "shared"), os.O_RDWR)
     private = os.open(get_mount_path(0, "private"), os.O_RDWR | os.O_APPEND)
+    os.read(reader, 1)
     if not has_paused_mount_a_lease:
         # A page read suspends the other mount, which must still confirm the new size.
         os.sendfile(os.memfd_create("copy"), shared, MIB - 1, 1)
