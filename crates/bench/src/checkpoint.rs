@@ -94,7 +94,8 @@ impl Checkpoint {
         self.rank_bytes * u64::from(self.rank_count)
     }
 
-    pub(crate) fn get_file_count(&self) -> u32 {
+    /// Returns the number of files.
+    pub fn get_file_count(&self) -> u32 {
         if matches!(self.pattern, Pattern::FilePerProcess | Pattern::Irregular) { self.rank_count } else { 1 }
     }
 

@@ -102,7 +102,7 @@ fn get_metadata_errno(error: &MetadataError) -> i32 {
         MetadataError::ValueTooLarge => libc::E2BIG,
         MetadataError::BadHandle => libc::EBADF,
         MetadataError::TooManyHandles => libc::ENFILE,
-        MetadataError::WouldBlock => libc::EAGAIN,
+        MetadataError::WouldBlock | MetadataError::CheckCancelled => libc::EAGAIN,
         MetadataError::Deadlock => libc::EDEADLK,
         MetadataError::TooManyLocks => libc::ENOLCK,
         MetadataError::OpenForWriting => libc::ETXTBSY,

@@ -6,6 +6,8 @@ use std::time::Duration;
 use epochfs_types::MAX_EXTENT_BYTES;
 use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore};
 
+use crate::wait_meter::WaitMeter;
+
 /// The share of the write buffer that each write takes besides its data, which limits the number of tiny writes.
 pub(crate) const WRITE_OVERHEAD_BYTES: u64 = 512;
 /// Time between the checks of a [`FlushTimer`].
@@ -46,6 +48,8 @@ pub(crate) struct WriteBudget {
     turns: Arc<Semaphore>,
     /// Only its holder waits for a turn.
     turn_queue: Mutex<()>,
+    /// The calls that wait for the storage servers.
+    pub waits: WaitMeter,
 }
 
 /// A share of the write buffer that counts as unsent.
@@ -59,7 +63,14 @@ impl WriteBudget {
         let permit_count = (capacity_bytes as usize).min(Semaphore::MAX_PERMITS);
         let [unsaved_permits, unsent_permits] = [(); 2].map(|()| Arc::new(Semaphore::new(permit_count)));
         let turns = Arc::new(Semaphore::new((permit_count / 5 * 2 / MAX_EXTENT_BYTES as usize).max(1)));
-        Self { capacity_bytes: permit_count as u64, unsaved_permits, unsent_permits, turns, turn_queue: Mutex::new(()) }
+        Self {
+            capacity_bytes: permit_count as u64,
+            unsaved_permits,
+            unsent_permits,
+            turns,
+            turn_queue: Mutex::new(()),
+            waits: WaitMeter::default(),
+        }
     }
 
     pub fn get_unsaved_bytes(&self) -> u64 {
@@ -72,6 +83,7 @@ impl WriteBudget {
         if let Ok(permit) = self.unsaved_permits.clone().try_acquire_many_owned(byte_count) {
             return permit;
         }
+        let _wait = self.waits.begin_wait();
         self.unsaved_permits.clone().acquire_many_owned(byte_count).await.expect("the budget is never closed")
     }
 
@@ -84,6 +96,7 @@ impl WriteBudget {
     /// With too many writers at once, the buffer has room only for short requests. The wait ends without a turn as soon
     /// as the servers could lack work. See `journal/design/many-writers.md`.
     pub async fn wait_for_turn(&self) -> Option<OwnedSemaphorePermit> {
+        let _wait = self.waits.begin_wait();
         let _queue_guard = self.turn_queue.lock().await;
         while self.get_unsaved_bytes() >= self.get_unsent_bytes() + self.capacity_bytes / 8 {
             if let Ok(turn) = tokio::time::timeout(BACKLOG_CHECK_INTERVAL, self.turns.clone().acquire_owned()).await {

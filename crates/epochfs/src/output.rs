@@ -2,6 +2,7 @@
 
 use std::fmt::Display;
 use std::io::{ErrorKind, Write};
+use std::path::Path;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -48,6 +49,10 @@ pub fn format_percent(part: u64, total: u64) -> String {
 /// Escapes control characters, so that a name which a user chose cannot command the terminal or forge a line.
 pub fn escape_text(text: &str) -> String {
     text.chars().map(|c| if c.is_control() { c.escape_default().to_string() } else { c.to_string() }).collect()
+}
+
+pub fn format_path(path: &Path) -> String {
+    escape_text(&path.to_string_lossy())
 }
 
 pub fn format_table<const N: usize>(header: [&str; N], rows: impl IntoIterator<Item = [String; N]>) -> String {

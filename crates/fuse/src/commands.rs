@@ -4,10 +4,14 @@
 //! resolves the path, identifies the caller, and refuses a command on a read-only mount.
 
 use std::io;
+use std::num::NonZeroU32;
 use std::path::Path;
 use std::sync::Arc;
 
-use epochfs_client::metadata::{Attributes, InodeId, MAX_EXTENDED_ATTRIBUTE_BYTES, Name, Policy, ProtectedEntry};
+use epochfs_client::CheckpointResult;
+use epochfs_client::metadata::{
+    Attributes, CommittedCheckpoint, InodeId, MAX_EXTENDED_ATTRIBUTE_BYTES, Name, Policy, ProtectedEntry,
+};
 use futures::future::BoxFuture;
 use rustix::fs::XattrFlags;
 use rustix::io::Errno;
@@ -28,6 +32,11 @@ pub enum Query {
     GetPolicy,
     /// Returns the result of the mount's [`Locator`].
     Locate(StripeRange),
+    /// Returns a [`CheckpointCheck`] of the directory.
+    CheckCheckpoint {
+        /// The number of regular files that it must have.
+        expected_file_count: Option<u64>,
+    },
 }
 
 /// The stripes of a [`Query::Locate`].
@@ -48,6 +57,15 @@ pub struct RemovalCheck {
     pub protected_entry: Option<ProtectedEntry>,
 }
 
+/// The reply to a [`Query::CheckCheckpoint`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CheckpointCheck {
+    /// The root of the tree.
+    pub directory_id: InodeId,
+    /// Its commit, or `None` if the caller may now commit it.
+    pub result: CheckpointResult<Option<CommittedCheckpoint>>,
+}
+
 /// A change. It has only an `errno` as its result, so a query that explains a refusal precedes it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -61,6 +79,16 @@ pub enum Command {
     },
     /// Changes the policy of the directory. Only root may.
     SetPolicy(Policy),
+    /// Commits an entry of the directory as a checkpoint. It fails with `EAGAIN` unless its check has passed, and it is
+    /// unchanged since.
+    CommitCheckpoint {
+        /// The entry.
+        name: Name,
+        /// The inode that it must refer to.
+        directory_id: InodeId,
+        /// Number of committed checkpoints that stay, with this one. With `None`, all do.
+        keep_count: Option<NonZeroU32>,
+    },
 }
 
 /// Finds the servers of a regular file. It needs the whole map, which the client library does not have.

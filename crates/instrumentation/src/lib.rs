@@ -231,6 +231,12 @@ pub enum Safeguard {
     DetachedTreeCheck,
     /// The sweep of a detached tree leaves the entries that its user may not remove.
     SweepPermissionCheck,
+    /// Each change of a tree cancels the check of its checkpoint.
+    CheckCancellation,
+    /// The check of a checkpoint refuses a file whose writer was evicted, or has lost a write.
+    LostWriteRecord,
+    /// Requests cannot change a committed checkpoint.
+    CheckpointSeal,
     /// A client stops using its read leases on directories when they expire.
     DirectoryLeaseExpiry,
     /// A new metadata leader changes no directory until its predecessor's read leases have expired.

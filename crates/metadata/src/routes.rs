@@ -32,6 +32,7 @@ pub fn add_routes(service: &Arc<Service>, router: &mut Router) {
     routes.add_lease_methods();
     routes.add_backup_methods();
     routes.add_tree_methods();
+    routes.add_checkpoint_methods();
     routes.add_mutate_method(|request: Mutate| (request, None));
     routes.add_mutate_method(|MutateBefore { request, deadline }| (request, Some(deadline)));
     routes.add_batch_method();
@@ -243,6 +244,19 @@ impl Routes<'_> {
         self.add_leader_method("get_redundancies", |leader, request: GetRedundancies| async move {
             leader.get_redundancies(request).await
         });
+    }
+
+    fn add_checkpoint_methods(&mut self) {
+        self.add_method("get_checkpoint", |leader, GetCheckpoint { directory_id, user }| async move {
+            let result = leader.query_state(|state| state.get_checkpoint(directory_id, user.as_ref())).await?;
+            Ok(result.map_err(CheckpointRefusal::from))
+        });
+        self.add_method("list_checkpoints", |leader, _: ListCheckpoints| async move {
+            leader.query_state(|state| Ok(state.list_recent_checkpoints())).await
+        });
+        self.add_method("scan_checkpoint", Leader::scan_checkpoint);
+        self.add_method("describe_writer", Leader::describe_writer);
+        self.add_method("report_waits", Leader::report_waits);
     }
 
     fn add_backup_methods(&mut self) {

@@ -1,4 +1,4 @@
-//! Shows that the simulator detects the absence of each safeguard of the removal of a tree.
+//! Shows that the simulator detects the absence of each safeguard of the commands on trees.
 
 mod detection;
 
@@ -7,6 +7,7 @@ use epochfs_runtime::Safeguard;
 use crate::detection::require_failure;
 
 const SCENARIO: &str = "tree_removals_beside_leader_changes";
+const CHECKPOINT_SCENARIO: &str = "checkpoint_commits_during_crashes";
 
 #[test]
 fn lease_on_a_removed_directory_is_detected() {
@@ -21,4 +22,19 @@ fn access_to_a_detached_tree_is_detected() {
 #[test]
 fn removal_of_a_protected_file_is_detected() {
     require_failure(Safeguard::SweepPermissionCheck, SCENARIO, "wrong removal");
+}
+
+#[test]
+fn change_between_the_check_and_the_commit_is_detected() {
+    require_failure(Safeguard::CheckCancellation, CHECKPOINT_SCENARIO, "partial checkpoint");
+}
+
+#[test]
+fn checkpoint_of_an_evicted_writer_is_detected() {
+    require_failure(Safeguard::LostWriteRecord, CHECKPOINT_SCENARIO, "partial checkpoint");
+}
+
+#[test]
+fn write_to_a_committed_checkpoint_is_detected() {
+    require_failure(Safeguard::CheckpointSeal, CHECKPOINT_SCENARIO, "partial checkpoint");
 }

@@ -41,6 +41,7 @@ impl Inode {
             tracing::warn!(inode_id = %self.id, %error, "a write failed after it had returned");
         }
         state.error_count += 1;
+        state.size.record_lost_write();
         state.last_error = Some(error.into());
         if is_shared {
             state.size.bounds.discard_volatile_writes();
@@ -49,6 +50,11 @@ impl Inode {
             // It fails only if the session has ended, and then the eviction trims the file.
             spawn(async move { inode.trim_lost_writes().await });
         }
+    }
+
+    /// Makes the next commit report a write that has not reached this client.
+    pub fn record_external_loss(&self) {
+        self.state.lock().size.record_lost_write();
     }
 
     /// Returns when the file is trimmed below the writes that were lost so far. The lease lock must not be held.

@@ -35,6 +35,8 @@ pub(super) struct SizeState {
     pub writes: WriteTracker,
     /// Whether this client has reserved space, which `attributes` may not show.
     pub has_allocated: bool,
+    /// The point from which a commit reports the last lost write.
+    last_loss: ChangeCursor,
 }
 
 impl SizeState {
@@ -50,6 +52,7 @@ impl SizeState {
             deferred,
             writes: WriteTracker::default(),
             has_allocated: false,
+            last_loss: ChangeCursor::default(),
         }
     }
 
@@ -90,6 +93,12 @@ impl SizeState {
     pub fn record_lost_leased_write(&mut self, offset: u64) -> bool {
         self.changed.change_count += 1;
         self.bounds.record_lost_leased_write(offset)
+    }
+
+    /// Makes the next commit report a lost write.
+    pub fn record_lost_write(&mut self) {
+        self.changed.change_count += 1;
+        self.last_loss = self.changed;
     }
 
     /// Adds `changes` to the next commit, and returns the resulting attributes.
@@ -142,6 +151,7 @@ impl SizeState {
             epoch,
             deferred_changes: self.get_uncommitted_changes(),
             freed_bytes: 0,
+            has_lost_write: !self.is_committed(self.last_loss),
             written_ranges: self.writes.summarize_writes(self.bounds.contents),
         })
     }

@@ -71,6 +71,7 @@ impl Inode {
 
     /// Waits until the writes with an index below `end_index` are saved or have failed.
     pub(super) async fn wait_for_writes(&self, end_index: u64) {
+        let _wait = self.session.resources.write_budget.waits.begin_wait();
         let mut receiver = self.unfinished_write_index.subscribe();
         receiver.wait_for(|index| *index >= end_index).await.map(drop).expect("self is the sender");
     }

@@ -39,6 +39,7 @@ impl Inode {
             epoch,
             deferred_changes,
             written_ranges: Default::default(),
+            has_lost_write: false,
         }
     }
 }

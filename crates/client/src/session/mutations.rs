@@ -58,6 +58,7 @@ fn is_withdrawable(operation: &Operation) -> bool {
             | RemoveTree { .. }
             | SetPolicy { .. }
             | SetImmutable { .. }
+            | CommitCheckpoint { .. }
             | Rename { .. }
             | SetExtendedAttribute { .. }
             | RemoveExtendedAttribute { .. }
@@ -69,6 +70,7 @@ impl Session {
     /// task.
     pub async fn send_mutation(&self, operation: Operation) -> Result<(Outcome, RequestGuard<'_>), Error> {
         let is_withdrawable = is_withdrawable(&operation);
+        let _wait = self.waits.select_meter(&operation).begin_wait();
         let acquisition = self.slot_permits.acquire_permit(&operation);
         let (mut permit, _file_permit) =
             if is_withdrawable { run_until_withdrawn(acquisition).await? } else { acquisition.await };

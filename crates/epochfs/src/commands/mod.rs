@@ -2,6 +2,7 @@
 
 mod backup;
 mod bench;
+mod checkpoint;
 mod client;
 mod cluster;
 mod coding;
@@ -50,6 +51,9 @@ pub enum Command {
     Cluster(cluster::ClusterCommand),
     /// Mount the file system
     Mount(mount::MountArguments),
+    /// Commit checkpoints, so that a restart never finds a partial one
+    #[command(subcommand)]
+    Checkpoint(checkpoint::CheckpointCommand),
     /// Remove a directory with everything in it at once; the service then frees its space
     RemoveTree(remove_tree::RemoveTreeArguments),
     /// Set and show the policies that directories pass on to everything below them
@@ -114,6 +118,7 @@ impl Command {
             Self::Init(arguments) => init::create_configs(global, arguments),
             Self::Serve(arguments) => serve::run_node(global, arguments),
             Self::Mount(arguments) => mount::run_mount(global, arguments),
+            Self::Checkpoint(command) => command.run(global),
             Self::RemoveTree(arguments) => remove_tree::remove_tree(global, arguments),
             Self::Policy(command) => command.run(global),
             Self::Demo(arguments) => run_tool(demo::run_demo(global, arguments)),

@@ -9,16 +9,12 @@ use epochfs_client::metadata::ProtectedEntry;
 use epochfs_fuse::commands::{Command, Query, RemovalCheck, send_command, send_query};
 
 use crate::arguments::GlobalArguments;
-use crate::output::escape_text;
+use crate::output::format_path;
 
 #[derive(clap::Args)]
 pub struct RemoveTreeArguments {
     /// A directory in a mount
     path: PathBuf,
-}
-
-fn format_path(path: &Path) -> String {
-    escape_text(&path.to_string_lossy())
 }
 
 pub fn remove_tree(global: &GlobalArguments, RemoveTreeArguments { path }: RemoveTreeArguments) -> Result<()> {

@@ -3,14 +3,14 @@
 use std::sync::Arc;
 
 use epochfs_client::Error;
-use epochfs_client::metadata::{InodeId, MetadataError, User};
+use epochfs_client::metadata::{InodeId, LATEST_LINK_NAME, MetadataError, User};
 use fuser::{Errno, INodeNo, ReplyEmpty, ReplyXattr, Request};
 use serde::Serialize;
 use serde_json::Value;
 
 use super::FileSystem;
 use crate::caller::Caller;
-use crate::commands::{Command, Query, RemovalCheck};
+use crate::commands::{CheckpointCheck, Command, Query, RemovalCheck};
 use crate::credentials::read_user;
 use crate::dispatcher::send_ok;
 use crate::extended_attributes::send_value;
@@ -39,12 +39,28 @@ impl MountState {
         Ok(RemovalCheck { directory_id, protected_entry })
     }
 
+    async fn check_checkpoint(
+        &self,
+        caller: Caller,
+        directory_id: InodeId,
+        expected_file_count: Option<u64>,
+    ) -> Result<CheckpointCheck, Error> {
+        let result =
+            self.client.check_checkpoint(caller.read_checked_user()?, directory_id, expected_file_count).await?;
+        Ok(CheckpointCheck { directory_id, result })
+    }
+
     async fn run_command(&self, caller: Caller, inode_id: InodeId, command: Command) -> Result<(), Error> {
         match command {
             Command::RemoveTree { name, directory_id } => {
                 let (entry, user) = ((inode_id, name.as_slice()), caller.read_checked_user()?);
                 // After `ESTALE` the kernel would repeat the call, with the same `directory_id`.
                 self.change_entries(&[entry], self.client.remove_tree_as(user, entry, directory_id)).await
+            }
+            Command::CommitCheckpoint { name, directory_id, keep_count } => {
+                let (entry, user) = ((inode_id, name.as_slice()), caller.read_checked_user()?);
+                let commit = self.client.commit_checked_checkpoint(user, entry, directory_id, keep_count);
+                self.change_entries(&[(inode_id, LATEST_LINK_NAME)], commit).await
             }
             Command::SetPolicy(_) if caller.user_id != Some(0) => Err(MetadataError::NotPermitted.into()),
             Command::SetPolicy(changes) => self.client.set_policy(inode_id, changes).await,
@@ -68,6 +84,9 @@ impl FileSystem {
         let operation = async move |state: Arc<MountState>| {
             Ok(match query {
                 Query::CheckTreeRemoval => encode_result(state.check_tree_removal(caller, inode_id).await),
+                Query::CheckCheckpoint { expected_file_count } => {
+                    encode_result(state.check_checkpoint(caller, inode_id, expected_file_count).await)
+                }
                 Query::GetPolicy => encode_result(state.client.get_policy(inode_id).await),
                 Query::Locate(stripes) => match state.client.get_attributes(inode_id).await {
                     Ok(attributes) => locator(attributes, stripes).await,

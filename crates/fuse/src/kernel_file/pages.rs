@@ -150,7 +150,10 @@ impl OpenFile {
             };
             file.write_pages(&guard, offset, pages).await.map_err(convert_error)
         };
-        write.await.inspect_err(|errno| inode.page_losses.record_loss(*errno))
+        write.await.inspect_err(|errno| {
+            inode.page_losses.record_loss(*errno);
+            file.record_lost_write();
+        })
     }
 
     /// Fails if a page could lack a store that a mapping of this descriptor has seen.

@@ -7,6 +7,7 @@ mod access_times;
 mod allocations;
 mod awaited_reports;
 mod backup;
+mod checkpoints;
 mod confirmation;
 mod data_loss;
 mod deferred_opens;
@@ -91,6 +92,7 @@ pub struct Leader {
     link_reports: LinkReports,
     load_reports: load_reports::LoadReports,
     tree_counts: tree_removals::TreeCounts,
+    wait_queries: checkpoints::WaitQueries,
     /// Is set until this leader has found that its namespace is not replaced.
     is_suspended: AtomicBool,
     server_contacts: server_contacts::ServerContacts,
@@ -130,6 +132,7 @@ impl Leader {
             link_reports: LinkReports::default(),
             load_reports: Default::default(),
             tree_counts: Default::default(),
+            wait_queries: Default::default(),
             is_suspended: AtomicBool::new(true),
             server_contacts: Default::default(),
             stop_signal,

@@ -86,6 +86,9 @@ impl Leader {
                 | Operation::RemoveTree { .. }
                 | Operation::SetPolicy { .. }
                 | Operation::SetImmutable { .. }
+                | Operation::BeginCheckpointCheck(_)
+                | Operation::PassCheckpointCheck { .. }
+                | Operation::CommitCheckpoint { .. }
         ) || self.get_feature_version() >= FeatureVersion::V4
     }
 

@@ -324,7 +324,7 @@ impl State {
             self.rows.put(get_extended_attributes_key(inode_id), &extended_attributes);
         }
         self.header.inode_count += u64::from(inode_id != InodeId::ROOT);
-        self.header.immutable_count += u64::from(inode.is_immutable);
+        self.restore_protection(inode_id, &inode);
         self.put_inode(inode_id, &inode);
     }
 }

@@ -61,13 +61,17 @@ impl State {
             allocation: Default::default(),
             piece_count: 0,
             has_shared_hole_punch: false,
+            has_lost_write: false,
+            was_sealed: false,
         }
     }
 
     /// Empties a file by giving it a new data ID. No client may be using the old one.
     pub(super) fn replace_data(&mut self, inode_id: InodeId, inode: &mut Inode) -> StateResult<()> {
-        self.delete_data(inode_id, &inode.get_data()?)?;
+        let old_data = inode.get_data()?;
+        self.delete_data(inode_id, &old_data)?;
         (inode.size, inode.body) = (0, Body::Regular(self.create_replacement_data(inode_id)));
+        inode.set_lost_write(old_data.has_lost_write);
         Ok(())
     }
 

@@ -67,6 +67,10 @@ impl State {
         &self.detached.trees
     }
 
+    pub(super) fn is_sweeping(&self) -> bool {
+        self.detached.is_sweeping
+    }
+
     /// Returns whether `directory_id` belongs to a detached tree, outside of its sweep.
     pub fn is_detached(&self, directory_id: InodeId) -> StateResult<bool> {
         let DetachedTrees { trees, classified_directories, is_sweeping } = &self.detached;
@@ -117,6 +121,7 @@ impl State {
         };
         if !is_progress {
             self.detached.classified_directories = Mutex::default();
+            self.discard_tree_marks();
             self.emit_change(Topic::DetachedTrees);
         }
     }
@@ -126,11 +131,15 @@ impl State {
         require(bucket.get_target().ok_or(MetadataError::NotFound)? == root_id, MetadataError::StaleInode)?;
         let root = self.get_directory(root_id)?;
         match find_protection(user.as_ref(), &parent, &root) {
-            Some(Protection::StickyParent | Protection::Immutable) => return Err(MetadataError::NotPermitted.into()),
+            Some(Protection::StickyParent | Protection::Immutable | Protection::ForeignCheckpoint) => {
+                return Err(MetadataError::NotPermitted.into());
+            }
             Some(_) => return Err(MetadataError::AccessDenied.into()),
             None => {}
         }
+        self.begin_inode_change(entry.parent_id, &parent)?;
         self.change_entry(entry.parent_id, (parent, bucket), Some(&root), None);
+        self.retire_checkpoint(root_id)?;
         let cursor = Some(FileCursor { directory_id: root_id, cookie: 0 });
         self.put_detached_tree(root_id, Some(DetachedTree { user, cursor, swept_bytes: 0 }));
         Ok(())
@@ -174,8 +183,10 @@ impl State {
         }
         let mut root = self.read_inode(root_id)?;
         let former_entry = get_directory_entry(&root)?;
+        let former_parent = self.get_directory(former_entry.parent_id);
         let has_parent =
-            split_failure(self.get_directory(former_entry.parent_id))?.is_ok_and(|parent| !parent.is_immutable);
+            split_failure(former_parent.and_then(|parent| self.begin_inode_change(former_entry.parent_id, &parent)))?
+                .is_ok();
         let parent_id = if has_parent { former_entry.parent_id } else { InodeId::ROOT };
         if !has_parent {
             // The tree leaves the directories that protected it.

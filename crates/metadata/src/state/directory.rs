@@ -105,6 +105,11 @@ impl State {
         RowKind::Bucket.get_key(directory_id.0, (hash >> dropped_bit_count) + 1)
     }
 
+    /// Returns the highest hash that a name can have.
+    pub(super) fn get_max_name_hash(&self) -> u64 {
+        (u64::MAX >> self.header.name_hash.dropped_bit_count) + 1
+    }
+
     /// Returns the bucket of `name`, without checking that `directory_id` is a directory.
     pub(super) fn get_bucket<'a>(&self, directory_id: InodeId, name: &'a [u8]) -> StateResult<Bucket<'a>> {
         check_name(name)?;

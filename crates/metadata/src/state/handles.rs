@@ -252,6 +252,7 @@ impl State {
             if inode.size > 0 || data.is_written || data.piece_count > 0 {
                 self.replace_data(inode_id, &mut inode)?;
             }
+            inode.set_lost_write(false);
             inode.mark_modified(self.now);
             self.put_inode(inode_id, &inode);
         }

@@ -5,6 +5,7 @@ use epochfs_protocol::metadata::{
 };
 use serde::{Deserialize, Serialize};
 
+use super::checkpoints::Seal;
 use super::keys::get_inode_key;
 use super::policies::ParentCounts;
 use super::{State, StateResult};
@@ -34,6 +35,9 @@ pub struct Inode {
     /// The flag of `chattr +i`.
     #[serde(with = "epochfs_types::since_v4")]
     pub is_immutable: bool,
+    /// Only the root of a committed checkpoint has one.
+    #[serde(with = "epochfs_types::since_v4")]
+    pub seal: Option<Box<Seal>>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -67,6 +71,12 @@ pub struct FileData {
     /// Whether a hole was punched while another session had the file open. That session's commit can name the hole.
     #[serde(with = "epochfs_types::since_v4")]
     pub has_shared_hole_punch: bool,
+    /// Whether a write that had returned may be missing. A truncation to zero by a client clears it.
+    #[serde(with = "epochfs_types::since_v4")]
+    pub has_lost_write: bool,
+    /// Whether the file has outlived its checkpoint. It stays immutable, because its readers may cache it.
+    #[serde(with = "epochfs_types::since_v4")]
+    pub was_sealed: bool,
 }
 
 impl Inode {
@@ -92,6 +102,7 @@ impl Inode {
             parents: ParentCounts::default(),
             policy: Policy::default(),
             is_immutable: false,
+            seal: None,
         }
     }
 
@@ -111,6 +122,13 @@ impl Inode {
         match &mut self.body {
             Body::Regular(data) => Ok(data),
             _ => Err(MetadataError::NotRegularFile),
+        }
+    }
+
+    /// Sets [`FileData::has_lost_write`] of a regular file.
+    pub fn set_lost_write(&mut self, has_lost_write: bool) {
+        if let Body::Regular(data) = &mut self.body {
+            data.has_lost_write = has_lost_write;
         }
     }
 
@@ -192,7 +210,10 @@ impl State {
             has_writers: open_file.is_some_and(|file| file.summary.has_writer),
             acl_ids: inode.acls.get_ids(),
             allocation: data.map(|data| data.allocation).unwrap_or_default(),
-            is_immutable: inode.is_immutable,
+            // After an error of the disk, false is the safe value. A sealed file has no writer.
+            is_immutable: inode.is_immutable
+                || (open_file.is_none_or(|file| !file.summary.has_writer)
+                    && self.is_sealed(inode_id, inode).unwrap_or(false)),
         }
     }
 }

@@ -46,6 +46,10 @@ pub enum RowKind {
     RestoreReport = 20,
     /// The root directory of the tree, 0: `DetachedTree`.
     DetachedTree = 24,
+    /// The root directory of the tree, 0: `CheckpointCheck`.
+    CheckpointCheck = 30,
+    /// Directory, `Seal::sequence`: the `InodeId` of a committed checkpoint in it.
+    Checkpoint = 31,
 }
 
 impl RowKind {

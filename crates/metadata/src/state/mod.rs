@@ -8,6 +8,8 @@ mod acls;
 mod allocations;
 mod attributes;
 mod backup;
+mod checkpoint_checks;
+mod checkpoints;
 mod command;
 mod data_loss;
 mod deletion;
@@ -137,6 +139,9 @@ struct Header {
     /// Number of inodes that have the flag of `chattr +i`.
     #[serde(with = "epochfs_types::since_v4")]
     immutable_count: u64,
+    /// Number of directories that have a `Seal`.
+    #[serde(with = "epochfs_types::since_v4")]
+    seal_count: u64,
 }
 
 /// The namespace, the sessions, and their handles and locks.
@@ -159,6 +164,9 @@ pub struct State {
     removal_leases: BTreeMap<InodeId, SessionId>,
     retention: retention_leases::Retention,
     detached: detached_trees::DetachedTrees,
+    tree_marks: immutability::MarkCache,
+    checkpoint_checks: checkpoint_checks::CheckpointChecks,
+    recent_checkpoints: checkpoints::RecentCheckpoints,
     deletion_tail: deletion::DeletionTail,
     /// The reserved bytes of each group that are not written yet.
     unwritten_group_bytes: Vec<u64>,
@@ -176,6 +184,7 @@ impl State {
         state.load_retention_leases()?;
         state.load_removal_leases()?;
         state.load_detached_trees()?;
+        state.load_checkpoint_checks()?;
         Ok(state)
     }
 

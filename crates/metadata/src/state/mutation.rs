@@ -60,12 +60,18 @@ pub fn check_request_limits(request: &Mutate) -> Result<usize, MetadataError> {
         | Operation::Link { entry, .. } => check_name(&entry.name)?,
         Operation::Unlink(entry, user)
         | Operation::RemoveDirectory(entry, user, _)
+        | Operation::CommitCheckpoint { entry, user, .. }
         | Operation::RemoveTree { entry, user, .. } => check_name(&entry.name)? + check_user_limits(user.as_ref())?,
         Operation::Rename { source, target, user, .. } => {
             check_name(&source.name)? + check_name(&target.name)? + check_user_limits(user.as_ref())?
         }
         Operation::SetExtendedAttribute { name, value, .. } => {
             check_name(name)? + check_length(value, MAX_EXTENDED_ATTRIBUTE_BYTES, MetadataError::ValueTooLarge)?
+        }
+        Operation::PassCheckpointCheck { user, summary, .. } => {
+            let client_name = summary.slowest_writer.as_ref().map_or("", |writer| &writer.client_name);
+            check_length(client_name.as_bytes(), MAX_LINK_TARGET_BYTES, MetadataError::NameTooLong)?
+                + check_user_limits(user.as_ref())?
         }
         Operation::RemoveExtendedAttribute { name, .. } => check_name(name)?,
         Operation::Allocate(request) => check_ranges(&request.range, &request.stored_ranges)?,
@@ -177,6 +183,13 @@ impl State {
             Operation::SetPolicy { directory_id, changes } => finish(self.set_policy(directory_id, changes)),
             Operation::SetImmutable { inode_id, is_immutable } => {
                 self.set_immutable(inode_id, is_immutable).map(Outcome::Attributes)
+            }
+            Operation::BeginCheckpointCheck(directory_id) => finish(self.begin_checkpoint_check(directory_id)),
+            Operation::PassCheckpointCheck { directory_id, check_id, user, summary } => {
+                finish(self.pass_checkpoint_check(directory_id, check_id, user, *summary))
+            }
+            Operation::CommitCheckpoint { entry, directory_id, user, keep_count } => {
+                finish(self.commit_checkpoint(&entry, directory_id, user, keep_count))
             }
             Operation::Rename { source, target, mode, user, replaced_id } => {
                 self.check_unmoved(replaced_id, &target)?;

@@ -181,6 +181,7 @@ impl State {
         inode.link_count = if inode.is_directory() { 0 } else { inode.link_count - 1 };
         inode.mark_changed(self.now);
         if inode.link_count > 0 || self.is_in_use(inode_id) {
+            self.preserve_seal(&mut inode, parent_id)?;
             self.put_inode(inode_id, &inode);
         } else {
             self.delete_inode(inode_id, &inode)?;
@@ -192,7 +193,7 @@ impl State {
         self.changed_directories.remove(&inode_id);
         self.rows.remove(get_inode_key(inode_id));
         self.header.inode_count -= 1;
-        self.header.immutable_count -= u64::from(inode.is_immutable);
+        self.forget_protection(inode_id, inode);
         if inode.has_extended_attributes {
             self.rows.remove(get_extended_attributes_key(inode_id));
         }

@@ -23,6 +23,15 @@ const MAX_PARENT_COUNT: usize = 64;
 pub struct ParentCounts(SmallVec<[(InodeId, u32); 1]>);
 
 impl ParentCounts {
+    pub fn iter_ids(&self) -> impl Iterator<Item = InodeId> {
+        self.0.iter().map(|(parent_id, _)| *parent_id)
+    }
+
+    /// Returns whether the counts include all `name_count` names of the inode.
+    pub fn is_complete(&self, name_count: u32) -> bool {
+        self.0.iter().map(|(_, count)| count).sum::<u32>() == name_count
+    }
+
     fn add_name(&mut self, parent_id: InodeId) {
         match self.0.iter().position(|(id, _)| *id == parent_id) {
             Some(index) => self.0[index].1 += 1,
@@ -125,7 +134,7 @@ impl State {
         let policies = parents.0.iter().map(|(parent_id, _)| self.resolve_policy(*parent_id, cache));
         let policies = policies.collect::<StateResult<SmallVec<[Policy; 1]>>>()?;
         let coded_count = policies.iter().filter(|policy| policy.redundancy == Some(Redundancy::Coded)).count();
-        let is_recorded = parents.0.iter().map(|(_, count)| count).sum::<u32>() == name_count;
+        let is_recorded = parents.is_complete(name_count);
         let (redundancy, redundancy_source) = match coded_count {
             _ if !is_recorded => (Redundancy::Copies, PolicySource::Unrecorded),
             0 if policies.iter().all(|policy| policy.redundancy.is_none()) => {

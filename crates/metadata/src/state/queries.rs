@@ -201,7 +201,7 @@ impl State {
     }
 
     /// Returns the path of a directory without a trailing `/`, so it is empty for the root.
-    fn build_directory_path(&self, mut directory_id: InodeId) -> StateResult<Vec<u8>> {
+    pub(super) fn build_directory_path(&self, mut directory_id: InodeId) -> StateResult<Vec<u8>> {
         let mut names = Vec::new();
         while directory_id != InodeId::ROOT {
             let (parent_id, name) = self.get_parent_and_name(directory_id)?;

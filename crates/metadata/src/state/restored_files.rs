@@ -10,6 +10,7 @@ impl State {
         self.check_restoring()?;
         for (entry, adjustment) in files {
             let Some(inode_id) = self.locate_entry(entry)?.1.get_target() else { continue };
+            self.withdraw_damaged_checkpoint(entry.parent_id, inode_id, *adjustment)?;
             match *adjustment {
                 FileAdjustment::Remove => self.remove_entry(entry, false, None)?,
                 FileAdjustment::LimitSize(size) => self.limit_size(inode_id, size)?,
@@ -45,6 +46,7 @@ impl State {
     fn limit_size(&mut self, inode_id: InodeId, size: u64) -> StateResult<()> {
         let mut inode = self.get_inode(inode_id)?;
         let mut data = inode.get_data()?;
+        data.has_lost_write |= size < inode.size;
         inode.size = inode.size.min(size);
         (data.allocated_bytes, data.has_excess_bytes) = (data.allocated_bytes.min(size), true);
         inode.body = Body::Regular(data);

@@ -54,6 +54,10 @@ impl State {
         self.sessions.get(&session_id).map(|session| session.phase)
     }
 
+    pub fn find_client_name(&self, session_id: SessionId) -> Option<String> {
+        self.sessions.get(&session_id).map(|session| session.client_name.clone())
+    }
+
     /// Returns an error unless the session may send requests.
     pub fn check_session(&self, session_id: SessionId) -> Result<(), MetadataError> {
         match self.get_session_phase(session_id) {

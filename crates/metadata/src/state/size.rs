@@ -53,6 +53,7 @@ fn merge_write_time(inode: &mut Inode, status: &mut FileStatus, write_time: Time
 fn merge_commit(inode: &mut Inode, status: &mut FileStatus, commit: &SizeCommit) {
     let Body::Regular(data) = &mut inode.body else { return };
     data.is_written |= data.contents.layout == commit.contents.layout;
+    data.has_lost_write |= commit.has_lost_write;
     if data.contents == commit.contents && status.truncation.is_none() {
         inode.size = inode.size.max(commit.end_offset.min(MAX_FILE_SIZE_BYTES));
     }
@@ -189,6 +190,7 @@ impl State {
             self.commit_written_ranges(inode_id, data, commit.written_ranges)?;
         }
         self.put_inode(inode_id, &inode);
+        self.record_save(&inode, session_id);
         self.header.minimum_epoch = self.header.minimum_epoch.max(commit.epoch);
         Ok(())
     }
@@ -227,6 +229,9 @@ impl State {
                 self.merge_shrink_demands(inode_id);
             }
             inode.size = size;
+            if size == 0 {
+                inode.set_lost_write(false);
+            }
             self.mark_resized(inode_id, &mut inode);
         }
         self.put_inode(inode_id, &inode);

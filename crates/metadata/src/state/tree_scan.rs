@@ -56,17 +56,28 @@ fn is_sticky_for(user: &User, directory: &Inode) -> bool {
     directory.permissions.mode & STICKY != 0 && directory.permissions.user_id != user.user_id
 }
 
+/// Returns whether `user` owns `inode`, or has the capability of its owner.
+pub fn is_owner(user: Option<&User>, inode: &Inode) -> bool {
+    let owner_id = inode.permissions.user_id;
+    user.is_none_or(|user| {
+        owner_id == user.user_id || user.owner_override_ids.iter().any(|ids| ids.contains(&owner_id))
+    })
+}
+
 /// Returns what keeps `user` from removing `inode` from `parent`, apart from the protection of its own entries.
+///
+/// A committed checkpoint is removed as a whole, so its entries have none.
 pub fn find_protection(user: Option<&User>, parent: &Inode, inode: &Inode) -> Option<Protection> {
     if parent.is_immutable || inode.is_immutable {
         return Some(Protection::Immutable);
     }
-    let (user, owner_id) = (user?, inode.permissions.user_id);
-    let is_owner = owner_id == user.user_id || user.owner_override_ids.iter().any(|ids| ids.contains(&owner_id));
+    let (user, is_owner) = (user?, is_owner(user, inode));
     if !may_access(user, parent, WRITE_ACCESS | SEARCH_ACCESS) {
         Some(Protection::UnwritableParent)
     } else if is_sticky_for(user, parent) && !is_owner {
         Some(Protection::StickyParent)
+    } else if inode.seal.is_some() {
+        (!is_owner).then_some(Protection::ForeignCheckpoint)
     } else {
         (inode.is_directory() && inode.size > 0 && !may_list(user, inode)).then_some(Protection::UnreadableDirectory)
     }
@@ -101,6 +112,12 @@ pub fn get_directory_entry(directory: &Inode) -> Result<EntryName, MetadataError
 }
 
 impl State {
+    /// Returns `scan` for the entries of `directory_id`, which need no permission if it belongs to a checkpoint.
+    fn adapt_scan<'a>(&self, scan: TreeScan<'a>, directory_id: InodeId) -> StateResult<TreeScan<'a>> {
+        let is_sealed = self.get_tree_marks(directory_id)?.sealed_id.is_some();
+        Ok(TreeScan { user: scan.user.filter(|_| !is_sealed), ..scan })
+    }
+
     /// Examines up to `max_step_count` entries after `cursor`. Returns the next cursor, unless the scan has ended.
     pub fn scan_tree(
         &self,
@@ -111,7 +128,9 @@ impl State {
         let (mut entries, mut remaining_count) = (Vec::new(), max_step_count);
         let (mut directory, mut batch_count) = (self.read_inode(cursor.directory_id)?, FIRST_BATCH_ENTRY_COUNT);
         while remaining_count > 0 {
-            let (directory_id, skips_files) = (cursor.directory_id, scan.should_skip_files(&directory));
+            let (directory_id, tree_scan) = (cursor.directory_id, scan);
+            let scan = self.adapt_scan(tree_scan, directory_id)?;
+            let skips_files = scan.should_skip_files(&directory);
             let limit = batch_count.min(remaining_count);
             let batch = match scan.should_enter(&directory) {
                 true => self.scan_entries(directory_id, cursor.cookie, directory_id, limit)?,
@@ -127,7 +146,7 @@ impl State {
                 let cookie =
                     self.get_bucket(name.parent_id, &name.name)?.get_cookie().ok_or(MetadataError::NotFound)?;
                 cursor = FileCursor { directory_id: name.parent_id, cookie };
-                entries.push(scan.build_entry(name, &parent, &directory));
+                entries.push(self.adapt_scan(tree_scan, name.parent_id)?.build_entry(name, &parent, &directory));
                 (directory, remaining_count) = (parent, remaining_count - 1);
             }
             for scanned in batch {
@@ -136,7 +155,9 @@ impl State {
                     continue;
                 }
                 let inode = self.read_inode(scanned.entry.inode_id)?;
-                if inode.is_directory() {
+                let is_protected_checkpoint =
+                    inode.seal.is_some() && find_protection(scan.user, &directory, &inode).is_some();
+                if inode.is_directory() && !is_protected_checkpoint {
                     (cursor, directory) = (FileCursor { directory_id: scanned.entry.inode_id, cookie: 0 }, inode);
                     batch_count = FIRST_BATCH_ENTRY_COUNT;
                     break;
@@ -173,9 +194,12 @@ impl State {
         if root_id == InodeId::ROOT {
             return Err(MetadataError::Invalid("the root directory cannot be removed".to_owned()).into());
         }
-        if let Some(protection) = find_protection(user, &self.get_inode(get_directory_entry(&root)?.parent_id)?, &root)
-        {
-            return Ok(TreeCheck::Finished(Some(ProtectedEntry { path: Vec::new(), protection })));
+        let protection = find_protection(user, &self.get_inode(get_directory_entry(&root)?.parent_id)?, &root);
+        let protection = self.find_enclosing_seal(root_id)?.or(protection);
+        if protection.is_some() || root.seal.is_some() {
+            return Ok(TreeCheck::Finished(
+                protection.map(|protection| ProtectedEntry { path: Vec::new(), protection }),
+            ));
         }
         // The check starts again if the directory of its cursor has left the tree.
         let cursor = match cursor {
@@ -189,12 +213,17 @@ impl State {
         else {
             return Ok(next_cursor.map_or(TreeCheck::Finished(None), TreeCheck::Unfinished));
         };
-        let ancestry = self.list_ancestry(entry.parent_id, root_id)?.unwrap_or_default();
-        let names = ancestry.into_iter().rev().chain([entry]).take(MAX_REPORTED_NAME_COUNT).map(|entry| entry.name);
-        Ok(TreeCheck::Finished(Some(ProtectedEntry { path: Vec::from_iter(names).join(&b'/'), protection })))
+        Ok(TreeCheck::Finished(Some(ProtectedEntry { path: self.build_relative_path(root_id, entry)?, protection })))
     }
 
-    fn is_listed_in_tree(&self, directory_id: InodeId, root_id: InodeId) -> StateResult<bool> {
+    /// Returns the path of `entry` from `root_id`, for a message.
+    pub(super) fn build_relative_path(&self, root_id: InodeId, entry: EntryName) -> StateResult<Vec<u8>> {
+        let ancestry = self.list_ancestry(entry.parent_id, root_id)?.unwrap_or_default();
+        let names = ancestry.into_iter().rev().chain([entry]).take(MAX_REPORTED_NAME_COUNT).map(|entry| entry.name);
+        Ok(Vec::from_iter(names).join(&b'/'))
+    }
+
+    pub(super) fn is_listed_in_tree(&self, directory_id: InodeId, root_id: InodeId) -> StateResult<bool> {
         Ok(!self.is_detached(directory_id)? && self.list_ancestry(directory_id, root_id)?.is_some())
     }
 }

@@ -135,7 +135,7 @@ pub struct Attributes {
     /// The space that `fallocate` has reserved.
     #[serde(with = "epochfs_types::since_v4")]
     pub allocation: Allocation,
-    /// Whether the service refuses every change of the inode. Cached attributes can still have `false`.
+    /// Whether the inode has the flag of `chattr +i`, or belongs to a committed checkpoint. Cached attributes can still have `false`.
     #[serde(with = "epochfs_types::since_v4")]
     pub is_immutable: bool,
 }
@@ -172,6 +172,9 @@ pub struct SizeCommit {
     /// The offsets of the writes.
     #[serde(with = "epochfs_types::since_v4")]
     pub written_ranges: WrittenRanges,
+    /// Whether a write has failed after its call had returned.
+    #[serde(with = "epochfs_types::since_v4")]
+    pub has_lost_write: bool,
 }
 
 /// Changes of owner, mode and times whose calls have returned. Each field that is present replaces the inode's.

@@ -309,6 +309,31 @@ pub enum Operation {
         /// With `true`, the request fails with `OpenForWriting` while the file has a handle for writing.
         is_immutable: bool,
     },
+    /// Starts the check of a tree, unless one is running. It needs feature version 4, like the next two.
+    BeginCheckpointCheck(InodeId),
+    /// Records that the client has scanned the whole tree, or fails with `CheckCancelled`.
+    PassCheckpointCheck {
+        /// The root of the tree.
+        directory_id: InodeId,
+        /// The ID in the pages of the scan.
+        check_id: u64,
+        /// The user of the scan.
+        user: Option<User>,
+        /// Its result.
+        summary: Box<super::CheckpointSummary>,
+    },
+    /// Seals a tree whose check has passed, points `latest` at it, and detaches older checkpoints. It has no effect on a
+    /// committed one. The client then sends [`super::RecallDetachedTrees`].
+    CommitCheckpoint {
+        /// The directory's entry.
+        entry: EntryName,
+        /// If the entry refers to another inode, the request fails with `CheckCancelled`.
+        directory_id: InodeId,
+        /// The user of the check.
+        user: Option<User>,
+        /// Of the committed checkpoints in that directory which `user` may remove, this many stay.
+        keep_count: Option<std::num::NonZeroU32>,
+    },
 }
 
 /// The result of an [`Operation`].

@@ -233,6 +233,13 @@ pub enum Notification {
         /// Identifies the query.
         query_id: u64,
     },
+    /// The client should send [`super::ReportWaits`].
+    QueryWaits {
+        /// The period, on the service's clock.
+        period: (Timestamp, Timestamp),
+        /// Identifies the query.
+        query_id: u64,
+    },
 }
 
 /// Answers a [`Notification`] that has a `query_id`. It changes no stored state.

@@ -48,8 +48,11 @@ pub enum Protection {
     #[error("it is not empty, and you may not read or search it")]
     UnreadableDirectory,
     /// `EPERM`.
-    #[error("it or its directory is immutable")]
+    #[error("it or its directory is immutable, or within a committed checkpoint")]
     Immutable,
+    /// `EPERM`.
+    #[error("it is a committed checkpoint of another user")]
+    ForeignCheckpoint,
 }
 
 /// Returns when no client can use a lease on a directory of a tree that was detached before.

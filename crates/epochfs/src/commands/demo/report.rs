@@ -4,6 +4,7 @@ use epochfs_admin::CodingView;
 use epochfs_bench::{Pattern, PhaseReport};
 use serde::Serialize;
 
+use crate::commands::checkpoint::CommitReport;
 use crate::commands::coding::describe_coded_data;
 use crate::output::{format_bytes, format_table};
 
@@ -12,6 +13,7 @@ pub struct TimedCheckpoint {
     pub pattern: Pattern,
     #[serde(flatten)]
     pub write: PhaseReport,
+    pub commit: CommitReport,
 }
 
 #[derive(Serialize)]

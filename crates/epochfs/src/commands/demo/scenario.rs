@@ -6,15 +6,19 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use epochfs_admin::{AdminClient, CodingView, are_drained};
-use epochfs_bench::{Checkpoint, Operation, Pattern, Runner, Target};
+use epochfs_bench::{Checkpoint, Operation, Pattern, Runner, Target, connect_client};
+use epochfs_client::CheckpointOptions;
+use epochfs_client::metadata::InodeId;
 use epochfs_local::{LocalCluster, Signal};
 use epochfs_protocol::admin::ServerChange;
 use epochfs_protocol::map::HEARTBEAT_INTERVAL;
+use epochfs_runtime::run_blocking;
 use rustix::process::{Pid, kill_process};
 use tokio::sync::oneshot;
 
 use super::report::{DemoReport, TimedCheckpoint};
 use crate::commands::bench::run_with_progress;
+use crate::commands::checkpoint::{CommitReport, commit_checkpoint, convert_refusal};
 use crate::commands::coding::describe_coded_data;
 use crate::output::{format_bytes, print_message};
 use crate::progress::Progress;
@@ -134,7 +138,35 @@ impl<'a> Scenario<'a> {
             "  {pattern} checkpoint: {:.2} s, {:.0} MiB/s",
             write.wall_seconds, write.mib_per_second
         ));
-        Ok((checkpoint, TimedCheckpoint { pattern, write }))
+        let commit = self.commit_checkpoint(checkpoint).await?;
+        print_message(format_args!("    committed; slowest node: {}", commit.describe_slowest_node()));
+        Ok((checkpoint, TimedCheckpoint { pattern, write, commit }))
+    }
+
+    /// Runs `epochfs checkpoint commit`, or its library call.
+    async fn commit_checkpoint(&self, checkpoint: Checkpoint) -> Result<CommitReport> {
+        let (name, file_count) = (checkpoint.get_directory(), u64::from(checkpoint.get_file_count()));
+        match &self.runner.target {
+            Target::Mounts(mount_points) => {
+                let path = mount_points[0].join(name);
+                run_blocking(move || commit_checkpoint(&path, Some(file_count), None)).await
+            }
+            Target::Library { config_path, .. } => {
+                let client = connect_client(config_path).await?;
+                let options = CheckpointOptions::ExpectedFiles { file_count, keep_count: None };
+                let result = client.commit_checkpoint(InodeId::ROOT, name.as_bytes(), options).await?;
+                client.close().await?;
+                let commit = result.map_err(|refusal| convert_refusal(name.as_ref(), refusal))?;
+                Ok(CommitReport::new(name.as_ref(), false, commit))
+            }
+        }
+    }
+
+    /// Removes a committed checkpoint, like `epochfs remove-tree`.
+    async fn remove_checkpoint(&self, checkpoint: Checkpoint) -> Result<()> {
+        let client = connect_client(&self.cluster.get_client_config_path()).await?;
+        client.remove_tree(InodeId::ROOT, checkpoint.get_directory().as_bytes()).await?;
+        Ok(client.close().await?)
     }
 
     async fn verify_checkpoint(&self, checkpoint: Checkpoint) -> Result<()> {
@@ -193,7 +225,7 @@ impl<'a> Scenario<'a> {
             let (checkpoint, timed) = self.write_checkpoint(PATTERNS[timings.len() % PATTERNS.len()]).await?;
             timings.push(timed);
             self.verify_checkpoint(checkpoint).await?;
-            self.runner.delete_checkpoint(checkpoint).await?;
+            self.remove_checkpoint(checkpoint).await?;
         }
     }
 

@@ -1,6 +1,7 @@
 //! Tests of the state machine, on an in-memory database.
 
 mod allocations;
+mod checkpoints;
 mod directory_leases;
 mod formats;
 mod immutability;
@@ -192,6 +193,7 @@ impl Fixture {
             end_offset,
             written_bytes: end_offset,
             freed_bytes: 0,
+            has_lost_write: false,
             written_ranges: WrittenRanges::default(),
             modification_time,
             epoch: Epoch(1),

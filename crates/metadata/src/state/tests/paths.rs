@@ -93,11 +93,18 @@ impl Namespace {
     }
 
     pub fn restore_backup(&mut self) -> Self {
+        self.restore_with_adjustments(Vec::new())
+    }
+
+    pub fn restore_with_adjustments(&mut self, adjustments: Vec<(EntryName, FileAdjustment)>) -> Self {
         let mut reader = BackupReader::new(1, load_rows(&self.fixture.database));
         let mut restored = Self::new(FeatureVersion::LATEST);
         for index in 0.. {
             let part = reader.read_part(index).unwrap();
             let is_last = part.is_last();
+            if is_last {
+                restored.fixture.apply(Change::AdjustRestoredFiles(adjustments.clone())).unwrap();
+            }
             restored.fixture.apply(Change::RestorePart(Box::new(part))).unwrap();
             if is_last {
                 break;

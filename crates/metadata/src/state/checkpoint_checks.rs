@@ -1,0 +1,229 @@
+//! The check that precedes the commit of a checkpoint. See `journal/design/checkpoint-commit.md`.
+//!
+//! Invariant: while a check exists, no entry of its tree has changed since its start, and no file was opened for writing.
+//! A file that a scan has found without a writer therefore stays as it is.
+
+use std::collections::BTreeMap;
+
+use epochfs_protocol::metadata::{
+    CheckpointDefect, CheckpointPage, CheckpointRefusal, CheckpointSummary, EntryName, EntryRange, FileTotals, InodeId,
+    MAX_SCAN_RANGE_COUNT, MetadataError, Protection, ScanCheckpoint, Timestamp, User,
+};
+use epochfs_raft::StateError;
+use epochfs_runtime::{Safeguard, is_safeguard_enabled, record_coverage};
+use epochfs_types::SessionId;
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+
+use super::directory::Entry;
+use super::inode::Inode;
+use super::keys::RowKind;
+use super::tree_scan::{find_protection, is_owner};
+use super::{State, StateResult, require};
+
+/// A refused check remains until its tree changes. Beyond this number, the oldest one is cancelled.
+const MAX_CHECK_COUNT: usize = 4096;
+/// Entries of one page. The state is locked for a few milliseconds.
+const PAGE_ENTRY_COUNT: usize = 2048;
+/// A large directory is split into at most this many ranges, which a client scans concurrently.
+const MAX_DIRECTORY_RANGE_COUNT: u64 = 64;
+const MAX_SAVED_DIRECTORY_COUNT: usize = 1 << 18;
+
+/// It is a stored format.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct CheckpointCheck {
+    check_id: u64,
+    /// The user and the result of the last scan that has passed.
+    result: Option<(Option<User>, CheckpointSummary)>,
+}
+
+#[derive(Default)]
+pub struct CheckpointChecks {
+    /// By the IDs of their roots.
+    checks: BTreeMap<InodeId, CheckpointCheck>,
+    /// The last save of a file in each directory. It is not stored, so no change may depend on it.
+    last_saves: FxHashMap<InodeId, (Timestamp, SessionId)>,
+}
+
+/// Returns the time of the creation of `file`, or a later one if its access time has changed since.
+fn estimate_creation_time(file: &Inode) -> Timestamp {
+    let is_access_time_set = file.access_time_set_at != Timestamp::default();
+    if is_access_time_set { file.change_time } else { file.access_time.min(file.change_time) }
+}
+
+impl State {
+    pub(super) fn load_checkpoint_checks(&mut self) -> Result<(), StateError> {
+        let rows = self.rows.scan::<CheckpointCheck>(RowKind::CheckpointCheck.get_keys_from(0, 0), usize::MAX)?;
+        self.checkpoint_checks.checks = rows.into_iter().map(|(key, check)| (InodeId(key.1), check)).collect();
+        Ok(())
+    }
+
+    pub(super) fn has_checkpoint_checks(&self) -> bool {
+        !self.checkpoint_checks.checks.is_empty()
+    }
+
+    pub(super) fn is_being_checked(&self, root_id: InodeId) -> bool {
+        self.checkpoint_checks.checks.contains_key(&root_id)
+    }
+
+    /// Notes that `session_id` has committed writes to `file`.
+    pub(super) fn record_save(&mut self, file: &Inode, session_id: SessionId) {
+        let last_saves = &mut self.checkpoint_checks.last_saves;
+        if last_saves.len() >= MAX_SAVED_DIRECTORY_COUNT {
+            last_saves.clear();
+        }
+        if let Some(parent_id) = file.parents.iter_ids().next() {
+            last_saves.insert(parent_id, (self.now, session_id));
+        }
+    }
+
+    fn put_checkpoint_check(&mut self, root_id: InodeId, check: CheckpointCheck) {
+        self.rows.put(RowKind::CheckpointCheck.get_key(root_id.0, 0), &check);
+        self.checkpoint_checks.checks.insert(root_id, check);
+    }
+
+    pub(super) fn begin_checkpoint_check(&mut self, root_id: InodeId) -> StateResult<()> {
+        let root = self.get_directory(root_id)?;
+        require(root_id != InodeId::ROOT, MetadataError::NotPermitted)?;
+        if self.is_being_checked(root_id) || self.is_sealed(root_id, &root)? {
+            return Ok(());
+        }
+        let checks = &self.checkpoint_checks.checks;
+        if checks.len() >= MAX_CHECK_COUNT
+            && let Some((&oldest_id, _)) = checks.iter().min_by_key(|(_, check)| check.check_id)
+        {
+            self.end_checkpoint_check(oldest_id);
+        }
+        let check = CheckpointCheck { check_id: self.allocate_id(), result: None };
+        self.put_checkpoint_check(root_id, check);
+        self.discard_tree_marks();
+        Ok(())
+    }
+
+    pub(super) fn end_checkpoint_check(&mut self, root_id: InodeId) {
+        if self.checkpoint_checks.checks.remove(&root_id).is_some() {
+            self.rows.remove(RowKind::CheckpointCheck.get_key(root_id.0, 0));
+            self.discard_tree_marks();
+        }
+    }
+
+    fn find_check_id(&self, root_id: InodeId) -> Option<u64> {
+        self.checkpoint_checks.checks.get(&root_id).map(|check| check.check_id)
+    }
+
+    pub(super) fn pass_checkpoint_check(
+        &mut self,
+        root_id: InodeId,
+        check_id: u64,
+        user: Option<User>,
+        summary: CheckpointSummary,
+    ) -> StateResult<()> {
+        require(self.find_check_id(root_id) == Some(check_id), MetadataError::CheckCancelled)?;
+        self.put_checkpoint_check(root_id, CheckpointCheck { check_id, result: Some((user, summary)) });
+        Ok(())
+    }
+
+    /// Returns the result of the check of `root_id`, if it has passed for `user`.
+    pub(super) fn get_check_result(&self, root_id: InodeId, user: Option<&User>) -> StateResult<CheckpointSummary> {
+        let result = self.checkpoint_checks.checks.get(&root_id).and_then(|check| check.result.as_ref());
+        let (_, summary) = result.filter(|result| result.0.as_ref() == user).ok_or(MetadataError::CheckCancelled)?;
+        Ok(summary.clone())
+    }
+
+    /// Returns the reply to a `ScanCheckpoint`.
+    pub fn scan_checkpoint(&self, request: &ScanCheckpoint) -> StateResult<Result<CheckpointPage, CheckpointRefusal>> {
+        if request.ranges.len() > MAX_SCAN_RANGE_COUNT || request.ranges.iter().any(|range| range.hashes.is_empty()) {
+            let message = format!("ranges has an empty element, or more than {MAX_SCAN_RANGE_COUNT}");
+            return Err(MetadataError::Invalid(message).into());
+        }
+        let check_id =
+            self.find_check_id(request.root_id).filter(|id| request.check_id.is_none_or(|other| other == *id));
+        let Some(check_id) = check_id.filter(|_| self.check_attached(request.root_id).is_ok()) else {
+            record_coverage("checkpoint: check cancelled");
+            return Ok(Err(CheckpointDefect::Changed.into()));
+        };
+        let (mut page, mut remaining_count) = (CheckpointPage { check_id, ..Default::default() }, PAGE_ENTRY_COUNT);
+        for range @ &EntryRange { directory_id, ref hashes } in &request.ranges {
+            if remaining_count == 0 {
+                page.remaining_ranges.push(range.clone());
+                continue;
+            }
+            let directory = self.get_directory(directory_id)?;
+            if *range == EntryRange::new(directory_id) && directory.size > PAGE_ENTRY_COUNT as u64 {
+                page.remaining_ranges.extend(self.split_directory(directory_id, directory.size));
+                continue;
+            }
+            let [first_key, last_key] =
+                [hashes.start(), hashes.end()].map(|hash| RowKind::Bucket.get_key(directory_id.0, *hash));
+            let buckets = self.rows.scan::<Vec<Entry>>(first_key..=last_key, remaining_count)?;
+            if let Some((key, _)) = buckets.get(remaining_count - 1).filter(|(key, _)| *key < last_key) {
+                page.remaining_ranges.push(EntryRange { directory_id, hashes: key.2 + 1..=*hashes.end() });
+            }
+            remaining_count -= buckets.len().max(1);
+            page.totals.last_save =
+                page.totals.last_save.max(self.checkpoint_checks.last_saves.get(&directory_id).copied());
+            for Entry { name, inode_id, .. } in buckets.into_iter().flat_map(|(_, entries)| entries) {
+                let inode = self.read_inode(inode_id)?;
+                if let Some(defect) = self.find_defect(request, &directory, inode_id, &inode)? {
+                    let path =
+                        self.build_relative_path(request.root_id, EntryName { parent_id: directory_id, name })?;
+                    return Ok(Err(CheckpointRefusal { path, defect }));
+                } else if inode.is_directory() {
+                    page.remaining_ranges.push(EntryRange::new(inode_id));
+                } else if inode.get_data().is_ok() {
+                    page.totals.add_totals(FileTotals {
+                        file_count: 1,
+                        byte_count: inode.size / u64::from(inode.link_count),
+                        period: Some((estimate_creation_time(&inode), inode.change_time)),
+                        last_save: None,
+                    });
+                }
+            }
+        }
+        Ok(Ok(page))
+    }
+
+    fn split_directory(&self, directory_id: InodeId, entry_count: u64) -> impl Iterator<Item = EntryRange> {
+        let max_hash = self.get_max_name_hash();
+        let length = max_hash.div_ceil(entry_count.div_ceil(PAGE_ENTRY_COUNT as u64).min(MAX_DIRECTORY_RANGE_COUNT));
+        let starts = (1..=max_hash).step_by(length as usize);
+        starts.map(move |start| EntryRange { directory_id, hashes: start..=start + length - 1 })
+    }
+
+    /// Returns why `inode`, which is an entry of `parent`, cannot be a part of the checkpoint.
+    fn find_defect(
+        &self,
+        request: &ScanCheckpoint,
+        parent: &Inode,
+        inode_id: InodeId,
+        inode: &Inode,
+    ) -> StateResult<Option<CheckpointDefect>> {
+        let user = request.user.as_ref();
+        let protection = match is_owner(user, inode) {
+            true => inode.is_immutable.then_some(Protection::Immutable),
+            false => find_protection(user, parent, inode),
+        };
+        let has_lost_write = inode.get_data().is_ok_and(|data| data.has_lost_write);
+        Ok(Some(match protection {
+            _ if inode.seal.is_some() => CheckpointDefect::Nested,
+            Some(protection) => CheckpointDefect::Protected(protection),
+            None if inode.is_directory() => return Ok(None),
+            None if has_lost_write && is_safeguard_enabled(Safeguard::LostWriteRecord) => CheckpointDefect::LostWrite,
+            None if self.is_being_written(inode_id) => CheckpointDefect::OpenForWriting,
+            None if !inode.parents.is_complete(inode.link_count) => CheckpointDefect::UnrecordedName,
+            None if inode.link_count > 1 && self.has_outside_name(inode, request.root_id)? => {
+                CheckpointDefect::OutsideLink
+            }
+            None => return Ok(None),
+        }))
+    }
+
+    fn has_outside_name(&self, file: &Inode, root_id: InodeId) -> StateResult<bool> {
+        for parent_id in file.parents.iter_ids() {
+            if !self.is_listed_in_tree(parent_id, root_id)? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+}

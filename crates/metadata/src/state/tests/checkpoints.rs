@@ -1,0 +1,239 @@
+//! The check, the commit and the removal of checkpoints.
+
+use std::collections::BTreeSet;
+use std::num::NonZeroU32;
+
+use super::paths::*;
+use super::*;
+
+impl Namespace {
+    /// Does what a client does before the commit, and returns the number of files.
+    fn check_checkpoint(&mut self, path: &str, user: Option<User>) -> Result<u64, CheckpointRefusal> {
+        let root_id = self.resolve_path(path).unwrap();
+        self.fixture.state.get_checkpoint(root_id, user.as_ref()).unwrap()?;
+        self.mutate(Operation::BeginCheckpointCheck(root_id)).unwrap();
+        let mut request = ScanCheckpoint { root_id, check_id: None, user, ranges: vec![EntryRange::new(root_id)] };
+        let mut file_count = 0;
+        while !request.ranges.is_empty() {
+            let page = self.fixture.state.scan_checkpoint(&request).unwrap()?;
+            (request.check_id, request.ranges) = (Some(page.check_id), page.remaining_ranges);
+            file_count += page.totals.file_count;
+        }
+        let summary =
+            Box::new(CheckpointSummary { file_count, byte_count: 0, duration: Duration::ZERO, slowest_writer: None });
+        let (check_id, user) = (request.check_id.unwrap(), request.user);
+        self.mutate(Operation::PassCheckpointCheck { directory_id: root_id, check_id, user, summary }).unwrap();
+        Ok(file_count)
+    }
+
+    fn build_commit(&self, path: &str, user: Option<User>, keep_count: u32) -> Operation {
+        let (entry, directory_id) = (self.get_entry(path), self.resolve_path(path).unwrap());
+        Operation::CommitCheckpoint { entry, directory_id, user, keep_count: NonZeroU32::new(keep_count) }
+    }
+
+    /// Creates and commits a checkpoint with one file. A `keep_count` of 0 keeps all.
+    fn write_checkpoint(&mut self, path: &str, user_id: u32, keep_count: u32) {
+        self.create_as(&format!("{path}/"), user_id, 0o777);
+        self.create_as(&format!("{path}/file"), user_id, 0o644);
+        let user = Some(User { user_id, ..build_user() });
+        assert_eq!(self.check_checkpoint(path, user.clone()), Ok(1));
+        self.mutate(self.build_commit(path, user, keep_count)).unwrap();
+    }
+
+    fn get_defect(&mut self, path: &str) -> (String, CheckpointDefect) {
+        let refusal = self.check_checkpoint(path, Some(build_user())).unwrap_err();
+        (String::from_utf8(refusal.path).unwrap(), refusal.defect)
+    }
+
+    fn read_latest(&self) -> Option<String> {
+        let link_id = self.resolve_path("/run/latest").ok()?;
+        String::from_utf8(self.fixture.state.read_link(link_id).unwrap()).ok()
+    }
+
+    fn expect_files(&self, expected: &[&str]) {
+        assert_eq!(self.list_files(), BTreeSet::from_iter(expected.iter().map(|name| format!("/run/{name}/file"))));
+    }
+}
+
+fn create_namespace() -> Namespace {
+    let mut namespace = Namespace::new(FeatureVersion::LATEST);
+    namespace.create_as("/run/", 0, 0o777);
+    namespace
+}
+
+const TREE_PATHS: [&str; 5] = ["/other", "/run/a/", "/run/a/inner/", "/run/a/inner/empty/", "/run/a/inner/file"];
+
+#[test]
+fn committed_tree_is_immutable_also_after_a_restore() {
+    let mut namespace = create_namespace();
+    let [.., file_id] = namespace.create_paths(TREE_PATHS);
+    namespace.link(file_id, "/run/a/link");
+    assert_eq!(namespace.check_checkpoint("/run/a", Some(build_user())), Ok(2));
+    assert_eq!(namespace.mutate(namespace.build_commit("/run/a", None, 0)), Err(MetadataError::CheckCancelled));
+    namespace.mutate(namespace.build_commit("/run/a", Some(build_user()), 0)).unwrap();
+    for mut namespace in [namespace.restore_backup(), namespace] {
+        assert_eq!(namespace.read_latest().unwrap(), "a");
+        TREE_PATHS[1..].iter().for_each(|path| namespace.expect_immutable(path));
+        assert_eq!(namespace.set_immutable(file_id, false), Err(MetadataError::NotPermitted));
+        assert_eq!(namespace.detach_tree("/run/a/inner"), Err(MetadataError::NotPermitted));
+        assert_eq!(namespace.get_defect("/run/a/inner").1, CheckpointDefect::Nested);
+        namespace.open_path("/run/a/link", Access::Read).unwrap();
+        namespace.detach_tree("/run/a").unwrap();
+        namespace.finish_removals(2);
+        assert_eq!(
+            namespace.mutate(Operation::Open { inode_id: file_id, access: Access::Write }),
+            Err(MetadataError::NotPermitted)
+        );
+        assert_eq!((namespace.get_inode_count(), namespace.fixture.state.header.seal_count), (4, 0));
+    }
+}
+
+#[test]
+fn each_change_of_the_tree_cancels_its_check() {
+    for path in &TREE_PATHS[1..] {
+        for index in 0.. {
+            let mut namespace = create_namespace();
+            namespace.create_paths(TREE_PATHS);
+            let Some(change) = namespace.list_changes(path).into_iter().nth(index) else { break };
+            namespace.check_checkpoint("/run/a", None).unwrap();
+            let commit = namespace.build_commit("/run/a", None, 0);
+            if namespace.mutate(change.clone()).is_ok() {
+                assert_eq!(namespace.mutate(commit), Err(MetadataError::CheckCancelled), "{change:?}");
+            }
+        }
+    }
+}
+
+#[test]
+fn reads_and_the_sweep_of_a_former_subtree_keep_the_check() {
+    let mut namespace = create_namespace();
+    namespace.create_paths(["/run/a/", "/run/a/file", "/run/a/old/", "/run/a/old/1", "/run/a/old/2"]);
+    let root_id = namespace.detach_tree("/run/a/old").unwrap();
+    namespace.check_checkpoint("/run/a", None).unwrap();
+    namespace.open_path("/run/a/file", Access::Read).unwrap();
+    namespace.create_paths(["/run/b/"]);
+    namespace.fixture.apply(Change::SweepTree { root_id, step_count: 1 }).unwrap();
+    namespace.mutate(namespace.build_commit("/run/a", None, 0)).unwrap();
+    namespace.finish_removals(1);
+    namespace.expect_files(&["a"]);
+}
+
+#[test]
+fn incomplete_files_are_refused() {
+    let mut namespace = create_namespace();
+    namespace.create_paths(["/run/a/", "/run/a/inner/"]);
+    let expect_defect = |namespace: &mut Namespace, defect| {
+        assert_eq!(namespace.get_defect("/run/a"), ("inner/file".to_owned(), defect))
+    };
+    let handle = namespace.open_path("/run/a/inner/file", Access::Write).unwrap();
+    expect_defect(&mut namespace, CheckpointDefect::OpenForWriting);
+    let commit = SizeCommit { has_lost_write: true, ..namespace.fixture.build_commit(handle, 10) };
+    namespace.fixture.close_file(handle, Some(commit));
+    expect_defect(&mut namespace, CheckpointDefect::LostWrite);
+
+    let handle = namespace.open_path("/run/a/inner/file", Access::Truncate).unwrap();
+    expect_defect(&mut namespace, CheckpointDefect::OpenForWriting);
+    namespace.fixture.evict_session(handle.session_id, Epoch(2));
+    namespace.session_id = namespace.fixture.open_session();
+    expect_defect(&mut namespace, CheckpointDefect::LostWrite);
+
+    let handle = namespace.open_path("/run/a/inner/file", Access::Write).unwrap();
+    namespace
+        .mutate(Operation::Resize { inode_id: handle.inode_id, size: 0, is_grow_only: false, commit: None })
+        .unwrap();
+    namespace.fixture.close_file(handle, None);
+    assert_eq!(namespace.check_checkpoint("/run/a", None), Ok(1));
+    namespace.link(handle.inode_id, "/outside");
+    expect_defect(&mut namespace, CheckpointDefect::OutsideLink);
+}
+
+#[test]
+fn missing_permissions_and_other_entries_are_refused() {
+    let mut namespace = create_namespace();
+    namespace.create_as("/run/foreign/", OTHER_ID, 0o777);
+    assert_eq!(namespace.get_defect("/run/foreign").1, CheckpointDefect::NotOwner);
+    namespace.create_paths(["/run/a/"]);
+    namespace.create_as("/run/a/foreign/", OTHER_ID, 0o755);
+    namespace.create_as("/run/a/foreign/file", OTHER_ID, 0o644);
+    let expected = ("foreign/file".to_owned(), CheckpointDefect::Protected(Protection::UnwritableParent));
+    assert_eq!(namespace.get_defect("/run/a"), expected);
+    namespace.create_paths(["/run/b/"]);
+    namespace.write_checkpoint("/run/b/inner", USER_ID, 0);
+    assert_eq!(namespace.get_defect("/run/b"), ("inner".to_owned(), CheckpointDefect::Nested));
+    namespace.create_paths(["/run/latest"]);
+    assert_eq!(namespace.get_defect("/run/a").1, CheckpointDefect::LatestIsNoLink);
+    namespace.write_checkpoint("/foreign", OTHER_ID, 0);
+    assert_eq!(namespace.check_checkpoint("/run", None).unwrap_err().defect, CheckpointDefect::Nested);
+    namespace.create_paths(["/own/"]);
+    assert_eq!(namespace.get_defect("/own").1, CheckpointDefect::ProtectedLatest(Protection::StickyParent));
+}
+
+#[test]
+fn only_own_committed_siblings_expire_in_the_order_of_their_commits() {
+    let mut namespace = create_namespace();
+    namespace.create_paths(["/run/partial/", "/run/partial/file"]);
+    for (path, user_id) in [("/run/z", USER_ID), ("/run/y", USER_ID), ("/run/foreign", OTHER_ID)] {
+        namespace.write_checkpoint(path, user_id, 0);
+    }
+    let mut namespace = namespace.restore_backup();
+    namespace.write_checkpoint("/run/x", USER_ID, 2);
+    namespace.mutate(namespace.build_commit("/run/y", Some(build_user()), 1)).unwrap();
+    namespace.finish_removals(100);
+    namespace.expect_files(&["foreign", "partial", "x", "y"]);
+    assert_eq!(namespace.read_latest().unwrap(), "x");
+
+    assert_eq!(namespace.detach_tree("/run/foreign"), Err(MetadataError::NotPermitted));
+    namespace.detach_tree("/run/x").unwrap();
+    assert_eq!(namespace.read_latest().unwrap(), "y");
+    let mut namespace = namespace.restore_backup();
+    namespace.detach_tree("/run/y").unwrap();
+    assert_eq!(namespace.read_latest(), None);
+}
+
+#[test]
+fn removal_of_an_enclosing_tree_leaves_foreign_checkpoints_whole() {
+    let mut namespace = Namespace::new(FeatureVersion::LATEST);
+    namespace.create_as("/run/", USER_ID, 0o777);
+    namespace.write_checkpoint("/run/own", USER_ID, 0);
+    assert_eq!(namespace.check_removal("/run", &build_user()), None);
+    namespace.write_checkpoint("/run/foreign", OTHER_ID, 0);
+    let expected = ProtectedEntry { path: b"foreign".to_vec(), protection: Protection::ForeignCheckpoint };
+    assert_eq!(namespace.check_removal("/run", &build_user()), Some(expected));
+    namespace.detach_tree("/run").unwrap();
+    namespace.finish_removals(1);
+    namespace.expect_files(&["foreign"]);
+}
+
+#[test]
+fn restore_withdraws_the_checkpoints_whose_data_is_gone() {
+    let mut namespace = create_namespace();
+    ["/run/a", "/run/b", "/run/c"].into_iter().for_each(|path| namespace.write_checkpoint(path, USER_ID, 0));
+    let adjustments =
+        [("a", FileAdjustment::LimitSize(0)), ("b", FileAdjustment::Quarantine), ("c", FileAdjustment::Omit)];
+    let adjustments =
+        adjustments.map(|(name, adjustment)| (namespace.get_entry(&format!("/run/{name}/file")), adjustment));
+    let mut restored = namespace.restore_with_adjustments(adjustments.to_vec());
+    assert_eq!((restored.read_latest().unwrap().as_str(), restored.fixture.state.header.seal_count), ("a", 1));
+    restored.create_paths(["/run/c/file"]);
+}
+
+#[test]
+fn large_directory_is_scanned_in_ranges() {
+    const FILE_COUNT: u64 = 5000;
+    let mut namespace = create_namespace();
+    let [root_id] = namespace.create_paths(["/run/a/"]);
+    let state = &mut namespace.fixture.state;
+    (state.header.settings.max_inode_count, state.header.name_hash) = (u64::MAX, NameHash::new(1));
+    for index in 0..FILE_COUNT {
+        state.create(&build_entry(root_id, &index.to_string()), NewNode::Regular, PERMISSIONS.into()).unwrap();
+    }
+    state.begin_checkpoint_check(root_id).unwrap();
+    let mut request = ScanCheckpoint { root_id, check_id: None, user: None, ranges: vec![EntryRange::new(root_id)] };
+    let mut file_counts = Vec::new();
+    while !request.ranges.is_empty() {
+        let page = state.scan_checkpoint(&request).unwrap().unwrap();
+        file_counts.push(page.totals.file_count);
+        request.ranges = page.remaining_ranges;
+    }
+    assert_eq!(file_counts, [0, 2048, 2048, FILE_COUNT - 4096]);
+}

@@ -1,0 +1,139 @@
+"""`checkpoint commit` works for an ordinary user, and never makes a partial checkpoint the latest."""
+
+import json
+import os
+
+import pytest
+from harness.access import use_identity
+from harness.cluster import find_leader, get_mount_path, get_mount_point, run_epochfs, stop_nodes
+from harness.environment import STATE_DIRECTORY
+from harness.processes import Worker, run_program, wait_until
+from harness.users import OTHER_ID, USER_ID, run_as_user, start_shared_cluster
+
+CONTENTS = b"contents"
+
+
+def start_run():
+    start_shared_cluster()
+    get_mount_path(0, "run").mkdir()
+    get_mount_path(0, "run").chmod(0o777)
+
+
+def write_checkpoint(name, user_id=USER_ID):
+    directory = get_mount_path(1, f"run/{name}")
+    with use_identity(user_id):
+        (directory / "inner").mkdir(parents=True)
+        for path in ("0", "inner/1"):
+            (directory / path).write_bytes(CONTENTS)
+    return get_mount_path(0, f"run/{name}")
+
+
+def run_commit(*arguments):
+    """On a loaded machine, a closed file can keep its handle for longer than the command waits."""
+
+    def try_commit():
+        result = run_as_user("checkpoint", "commit", "--json", *arguments)
+        return None if "still open" in result.stderr else [result]
+
+    return wait_until(try_commit, 120, "the close of all files")[0]
+
+
+def commit_checkpoint(*arguments):
+    result = run_commit(*arguments)
+    assert result.returncode == 0, result
+    return json.loads(result.stdout)
+
+
+def expect_refusal(expected_text, *arguments):
+    result = run_commit(*arguments)
+    assert result.returncode != 0 and expected_text in result.stderr, result
+
+
+def list_run():
+    return sorted(os.listdir(get_mount_path(1, "run")))
+
+
+def test_commit_seals_links_and_removes():
+    start_run()
+    write_checkpoint("partial")
+    foreign = write_checkpoint("foreign", OTHER_ID)
+    wait_until(lambda: run_epochfs("checkpoint", "commit", foreign, check=False).returncode == 0, 120, "a commit")
+    latest = get_mount_path(1, "run/latest")
+    for name, expected_removed_count in (("c", 0), ("b", 0), ("a", 1)):
+        report = commit_checkpoint(write_checkpoint(name), "--expect-files", 2, "--keep-last", 2)
+        assert (report["file_count"], report["bytes"], report["removed_count"]) == (2, 16, expected_removed_count)
+        assert report["slowest_node"]["name"].endswith("mount-1") and report["duration_seconds"] > 0
+        assert os.readlink(latest) == name
+    assert commit_checkpoint(get_mount_path(0, "run/b"), "--expect-files", 2, "--keep-last", 1)["is_repetition"]
+    assert (list_run(), os.readlink(latest)) == (["a", "b", "foreign", "latest", "partial"], "a")
+
+    for change in (
+        lambda: (latest / "inner/1").open("a"),
+        (latest / "inner/new").touch,
+        (latest / "0").unlink,
+        lambda: get_mount_path(1, "run/a").rename(get_mount_path(1, "run/renamed")),
+    ):
+        with pytest.raises(PermissionError):
+            change()
+    assert (latest / "inner/1").read_bytes() == CONTENTS
+    assert "i" in run_program("lsattr", latest / "0").stdout.split()[0]
+    assert "committed checkpoint" in run_as_user("remove-tree", foreign).stderr
+    assert "committed checkpoint" in run_as_user("remove-tree", get_mount_path(0, "run/a/inner")).stderr
+    assert run_as_user("remove-tree", get_mount_path(0, "run/a")).returncode == 0
+    assert os.readlink(latest) == "b"
+
+
+def test_refused_commit_changes_nothing():
+    start_run()
+    directory, foreign = write_checkpoint("a"), write_checkpoint("foreign", OTHER_ID)
+    with use_identity(USER_ID):
+        get_mount_path(0, "run/empty").mkdir()
+    expect_refusal("it has 2 files; expected 3", directory, "--expect-files", 3)
+    expect_refusal("--expect-files", directory, "--keep-last", 1)
+    expect_refusal("invalid value '0'", directory, "--expect-files", 2, "--keep-last", 0)
+    expect_refusal("it is empty", get_mount_path(0, "run/empty"))
+    expect_refusal("only its owner", foreign)
+    expect_refusal("not a directory", directory / "0")
+    expect_refusal("No such file", directory / "missing")
+    expect_refusal("root directory", get_mount_point(0))
+    expect_refusal("not in an epochfs mount", STATE_DIRECTORY)
+    with get_mount_path(1, "run/a/inner/1").open("a"):
+        result = run_as_user("checkpoint", "commit", directory)
+        assert result.returncode != 0 and "it is still open for writing" in result.stderr
+    os.link(directory / "0", get_mount_path(0, "link"))
+    expect_refusal(f"{directory}/0: it has a hard link outside", directory)
+    get_mount_path(0, "link").rename(get_mount_path(0, "run/latest"))
+    expect_refusal("not a symbolic link", directory)
+    get_mount_path(0, "run/latest").unlink()
+    view = STATE_DIRECTORY / "view"
+    view.mkdir()
+    run_program("mount", "--bind", "-o", "ro", get_mount_point(0), view)
+    expect_refusal("Read-only file system", view / "run/a")
+    run_program("umount", view)
+    (directory / "0").write_bytes(CONTENTS)
+    assert list_run() == ["a", "empty", "foreign"]
+    commit_checkpoint(directory)
+
+
+def test_file_of_a_killed_mount_is_refused_and_the_commit_survives_the_leader():
+    start_run()
+    commit_checkpoint(write_checkpoint("a"))
+    directory = write_checkpoint("b")
+    worker = Worker()
+    worker.evaluate_expression(
+        f"os.write(os.open({str(get_mount_path(1, 'run/b/0'))!r}, os.O_WRONLY | os.O_APPEND), b'unsaved')"
+    )
+    (session,) = [
+        session
+        for session in json.loads(run_epochfs("client", "list", "--json").stdout)
+        if session["name"].endswith("mount-1")
+    ]
+    stop_nodes(["mount-1", find_leader("metadata")])
+    wait_until(
+        lambda: run_epochfs("client", "evict", session["session_id"], check=False).returncode == 0, 120, "the eviction"
+    )
+    expect_refusal(f"{directory}/0: it has lost a write", directory, "--expect-files", 2, "--keep-last", 1)
+    assert get_mount_path(0, "run/latest/0").read_bytes() == CONTENTS
+    (directory / "0").write_bytes(CONTENTS)
+    commit_checkpoint(directory, "--expect-files", 2, "--keep-last", 1)
+    assert sorted(os.listdir(get_mount_path(0, "run"))) == ["b", "latest"]
