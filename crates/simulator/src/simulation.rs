@@ -89,16 +89,33 @@ async fn read_after_two_losses(cluster: &Cluster, workloads: &Workloads) {
     workloads.check_files().await;
 }
 
-/// Converts all coded data. Unless a policy keeps some, it waits until no fragment is left, not even an uncommitted one.
+/// Converts all coded data, and waits until the only fragments are those of the extents that stay coded by policy.
 async fn convert_all_data(injector: &Injector) {
     injector.operator.request_conversion().await;
+    let cluster = &injector.cluster;
     let is_finished = |status: CodingStatus| {
-        status.is_conversion_complete && (status.fragment_bytes == 0 || status.permanent_bytes > 0)
+        status.is_conversion_complete
+            && status.coded_bytes == status.permanent_bytes
+            && (status.fragment_bytes == 0) == (status.permanent_bytes == 0)
     };
-    while !is_finished(injector.cluster.fetch_status().await.coding) {
+    while !is_finished(cluster.fetch_status().await.coding) || has_unreferenced_fragment(cluster).await {
         sleep(Duration::from_secs(1)).await;
     }
-    injector.cluster.world.record_coverage("check: all fragments released");
+    cluster.world.record_coverage("check: all fragments released");
+}
+
+/// Returns whether a server has a fragment for which no live descriptor of the group's primary names it.
+async fn has_unreferenced_fragment(cluster: &Cluster) -> bool {
+    let map = cluster.fetch_map().await;
+    map.iter_groups().any(|(index, group)| {
+        let primary_id = group.configuration.as_ref().map(|active| active.members[0].server_id);
+        let primary = primary_id.and_then(|server_id| cluster.find_server(&map, server_id));
+        let references = primary.map(|node| node.list_fragment_references(index)).unwrap_or_default();
+        map.servers.keys().any(|&server_id| {
+            let keys = cluster.find_server(&map, server_id).map(|node| node.list_fragment_keys(index));
+            keys.into_iter().flatten().any(|key| !references.contains(&(server_id, key)))
+        })
+    })
 }
 
 /// Deletes every file, and waits until the servers store nothing, not even what crashed clients have left.

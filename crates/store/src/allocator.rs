@@ -410,7 +410,8 @@ impl Allocator {
             PayloadClass::Fragment => self.geometry.get_fragment_io_mode(),
             _ => self.geometry.select_io_mode(payload.len() as u64),
         };
-        let class = if class == PayloadClass::Compacted { PayloadClass::Copied } else { class };
+        let is_compacted = class == PayloadClass::Compacted;
+        let class = if is_compacted { PayloadClass::Copied } else { class };
         let length = mode.get_padded_length(payload.len()) as u64;
         let kind_index = LANE_KINDS.iter().position(|kind| *kind == (class, mode)).expect("every kind is listed");
         let lane_index = self.find_sharing_lane(kind_index, length).unwrap_or_else(|| {
@@ -422,7 +423,7 @@ impl Allocator {
         let sync_position = self.sync_positions[lane.stream.to_index()];
         // A segment with several payloads never exceeds its size, or its compaction might not fit in the reserve.
         if lane.get_next_offset(sync_position).is_none_or(|offset| offset + length > self.geometry.segment_bytes) {
-            let segment = self.open_segment(directory_index);
+            let segment = self.open_segment(directory_index, is_compacted);
             self.lanes[lane_index].start_segment(segment);
         }
         let (segment, offset) = self.lanes[lane_index].queue_payload(position, length, sync_position);
@@ -512,9 +513,13 @@ impl Allocator {
             .expect("writer_count is at least 1")
     }
 
-    fn open_segment(&mut self, directory_index: usize) -> Arc<Segment> {
+    /// Compaction gets a new file if that fits, because the unused end of a reused one would keep the space that it frees.
+    fn open_segment(&mut self, directory_index: usize, is_compacted: bool) -> Arc<Segment> {
+        let index_reserve_bytes = self.get_index_reserve_bytes();
         let directory = &mut self.directories[directory_index];
-        let (segment_id, reused_bytes) = directory.pool.pop().unwrap_or_else(|| {
+        let unpooled_bytes = directory.file_system_bytes - directory.get_index_share(index_reserve_bytes);
+        let needs_new_file = is_compacted && unpooled_bytes >= self.geometry.compaction_reserve_bytes as i64;
+        let (segment_id, reused_bytes) = directory.pool.pop_if(|_| !needs_new_file).unwrap_or_else(|| {
             self.next_segment_number += 1;
             (SegmentId { directory_index: directory_index as u16, number: self.next_segment_number - 1 }, 0)
         });

@@ -64,10 +64,8 @@ fn payloads_of_one_sync_share_sectors_and_a_directory() {
 #[test]
 fn compaction_frees_the_padding_and_then_ends() {
     const EXTENT_COUNT: u64 = 1000;
-    const MAX_BYTES: u64 = EXTENT_COUNT * PAYLOAD_BYTES * 5 / 4;
-    let (sender, receiver) = std::sync::mpsc::channel();
-    for (seed, sender) in (0..12).zip(std::iter::repeat(sender)) {
-        run_simulation(seed, async move {
+    for seed in 0..20 {
+        run_simulation(seed, async {
             let disks = ["first", "second"].map(|name| MemoryDisk::new(name, 16 * MIB));
             let options = StoreOptions { segment_bytes: Some(64 * KIB), ..StoreOptions::default() };
             let store = open_store(&disks, &options).await.unwrap();
@@ -83,12 +81,9 @@ fn compaction_frees_the_padding_and_then_ends() {
                 disks.iter().map(MemoryDisk::get_written_bytes).sum::<u64>()
             };
             assert_eq!(request_compaction().await, request_compaction().await, "compaction does not end");
-            sender.send(sum_segment_bytes(&disks)).unwrap();
+            let segment_bytes = sum_segment_bytes(&disks);
+            assert!(segment_bytes < EXTENT_COUNT * PAYLOAD_BYTES * 5 / 4, "the segments have {segment_bytes} bytes");
             assert_eq!(find_corrupt_extents(&store).await, []);
         });
     }
-    // With about a fifth of the seeds, the last segment reuses a longer file, whose whole length counts.
-    let (sizes, larger_sizes): (Vec<u64>, Vec<u64>) = receiver.try_iter().partition(|bytes| *bytes < MAX_BYTES);
-    let is_compact = sizes.len() > larger_sizes.len() && larger_sizes.iter().all(|bytes| *bytes < MAX_BYTES + 32 * KIB);
-    assert!(is_compact, "the segments have {sizes:?} and {larger_sizes:?} bytes");
 }
