@@ -1,9 +1,5 @@
 # Coding in a pool that fills
 
-**This design is not in the product.** Commit `cc76ca7c` has it, and the next commit removes it. In a pool that was 90% full, it gave
-`ENOSPC` where three copies still fitted, and it has not passed the whole test suite. A write on an unusually full server should first
-be able to borrow from that server's repair reserve. It also needs an upgrade step, because `df` shrinks by 19% on 12 servers.
-
 ## Problem
 
 From 60% in `df`, a checkpoint took 3 to 4 times as long, and wrote up to 4.1 bytes per byte. A holder refused puts at three

@@ -25,6 +25,9 @@ pub struct CodingView {
     pub damaged_file_count: u64,
     pub unreported_group_count: u32,
     pub is_conversion_complete: bool,
+    pub repair_reserve_bytes: u64,
+    pub lacks_conversion_room: bool,
+    pub full_holder_count: u32,
 }
 
 impl From<&CodingStatus> for CodingView {
@@ -43,6 +46,9 @@ impl From<&CodingStatus> for CodingView {
             damaged_file_count: status.damaged_file_count,
             unreported_group_count: status.unreported_group_count,
             is_conversion_complete: status.is_conversion_complete,
+            repair_reserve_bytes: status.repair_reserve_bytes,
+            lacks_conversion_room: status.lacks_conversion_room,
+            full_holder_count: status.full_holder_count,
         }
     }
 }

@@ -15,6 +15,16 @@ pub enum Safeguard {
     ReservationRelease,
     /// The span of a commit's scattered writes releases only the bytes that the storage servers have.
     ExactReservationRelease,
+    /// While coded data reserves no copies, writes leave the space for the repair of two servers.
+    RepairReserve,
+    /// A server that is fuller than the others borrows from its repair reserve.
+    ReserveLoan,
+    /// While coded data reserves no copies, a write waits for the release of uncommitted fragments before it fails.
+    GarbageBeforeNoSpace,
+    /// While coded data reserves no copies, its age converts it only in a pool with ample space.
+    ConversionRoom,
+    /// While coded data reserves no copies, writes leave the space for the conversions of a drain.
+    DrainReservation,
     /// A write in flight moves each fragment whose holder drains or fails, and stays coded.
     HolderReplacement,
     /// Conversions that are not urgent wait while any server's backfill makes progress.

@@ -159,8 +159,11 @@ impl Service {
                 if offers.is_state_lost(map, Instant::now()) { Revision(0) } else { offers.published_revision };
             let pool_load =
                 observations.pool_load.record_load(&map.servers, heartbeat.member.server_id, heartbeat.load);
+            let mut space_policy = observations.space_policy;
+            space_policy.reserve_loan_bytes =
+                *observations.reserve_loans.get(&heartbeat.member.server_id).unwrap_or(&0);
             observations.record_heartbeat(&view.state, heartbeat);
-            HeartbeatResponse { revision, space_policy: observations.space_policy, needs_coded_reports, pool_load }
+            HeartbeatResponse { revision, space_policy, needs_coded_reports, pool_load }
         })?;
         if has_refusal {
             self.failure_suspected.notify_one();

@@ -36,6 +36,7 @@ pub struct Observations {
     pub detector: Detector,
     pub traffic: Traffic,
     pub space_policy: SpacePolicy,
+    pub reserve_loans: BTreeMap<ServerId, i64>,
     pub pool_load: PoolLoad,
     pub coded_reports: CodedReports,
     /// The servers that are asked to send their coded reports again.
@@ -144,6 +145,7 @@ impl Service {
             self.access_observations(|observations| {
                 observations.detector.set_full_servers(decisions.full_ids);
                 observations.space_policy = decisions.policy;
+                observations.reserve_loans = decisions.reserve_loans;
             })?;
             if decisions.needs_balancing {
                 self.commit_command(self.create_informed_command(Operation::BalanceSpace)?).await?;

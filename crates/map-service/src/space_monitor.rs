@@ -21,6 +21,8 @@ pub struct SpaceDecisions {
     pub full_ids: BTreeSet<ServerId>,
     pub needs_balancing: bool,
     pub policy: SpacePolicy,
+    /// Each server's [`SpacePolicy::reserve_loan_bytes`].
+    pub reserve_loans: BTreeMap<ServerId, i64>,
 }
 
 #[derive(Default)]
@@ -60,9 +62,14 @@ impl SpaceMonitor {
             is_shortage_temporary: self.exhausted_count < EXHAUSTED_EVALUATION_COUNT,
             is_migration_urgent: space.is_release_awaited(),
             write_reserve_permille: (peak_permille / 2).min(MAX_WRITE_RESERVE_PERMILLE),
+            has_unreserved_data: space.has_unreserved_data(),
+            has_conversion_room: space.has_unreserved_data() && space.has_conversion_room(),
+            drain_reserve_permille: space.estimate_drain_permille(&state.map.servers),
+            reserve_loan_bytes: 0,
         };
+        let reserve_loans = space.servers.iter().map(|(id, space)| (*id, space.reserve_loan_bytes)).collect();
         let needs_balancing = self.unbalanced_count == UNBALANCED_EVALUATION_COUNT;
-        SpaceDecisions { full_ids: self.list_full_servers(), needs_balancing, policy }
+        SpaceDecisions { full_ids: self.list_full_servers(), needs_balancing, policy, reserve_loans }
     }
 
     fn list_full_servers(&self) -> BTreeSet<ServerId> {

@@ -8,6 +8,7 @@ mod credentials;
 mod group;
 mod placement;
 mod planner;
+mod repair_reserve;
 mod routing;
 mod spares;
 
@@ -23,5 +24,6 @@ pub use placement::Layout;
 pub use planner::{
     Candidate, GroupPlacement, compute_pool_bytes, compute_replica_quotas, limit_weights, plan_placement, round_shares,
 };
+pub use repair_reserve::RepairReserve;
 pub use routing::{Route, RoutingDelta, RoutingMap, RoutingServer};
 pub use spares::{iter_spares, rank_spares};

@@ -172,7 +172,7 @@ pub struct SubmitInventory {
 /// How urgently a holder needs the space of its fragments.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum SpaceNeed {
-    /// It is too full to accept puts.
+    /// It is too full to accept puts, or would be with as many fragments again.
     RefusedPuts,
     /// A write waits for space on it.
     BlockedWrite,
@@ -377,6 +377,15 @@ pub struct CodingStatus {
     /// Sum of [`CodedGroupReport::permanent_bytes`].
     #[serde(with = "epochfs_types::since_v4")]
     pub permanent_bytes: u64,
+    /// Sum of [`crate::map::CodingStatistics::repair_reserve_bytes`]. It is 0 while coded data reserves its copies.
+    #[serde(with = "epochfs_types::since_v4")]
+    pub repair_reserve_bytes: u64,
+    /// Whether data stays coded beyond its age, because the pool has no room for three copies.
+    #[serde(with = "epochfs_types::since_v4")]
+    pub lacks_conversion_room: bool,
+    /// The active servers that are up and have no space for a new fragment. A write that needs two of them is replicated.
+    #[serde(with = "epochfs_types::since_v4")]
+    pub full_holder_count: u32,
 }
 
 /// Returns, in ascending order, the groups that may have a coded extent with too few usable fragments.

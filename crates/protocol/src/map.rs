@@ -206,6 +206,19 @@ pub struct CodingStatistics {
     pub corrupt_fragment_count: u64,
     /// Bytes of the coded extents that it has converted as a primary, for a repair or a drain.
     pub migrated_bytes: u64,
+    /// Bytes of its coded extents that are not part of `reserved_bytes`.
+    #[serde(with = "epochfs_types::since_v4")]
+    pub unreserved_bytes: u64,
+    /// Free bytes beyond [`ServerStatistics::available_bytes`] that only repairs may use. It is set if the server's coded
+    /// extents reserve no copies, so that no write can wait for the release of fragments.
+    #[serde(with = "epochfs_types::since_v4")]
+    pub repair_reserve_bytes: Option<u64>,
+    /// Bytes of the coded extents that stay coded by policy, in the groups whose primary it is.
+    #[serde(with = "epochfs_types::since_v4")]
+    pub permanent_bytes: u64,
+    /// Whether it has no space for a new fragment.
+    #[serde(with = "epochfs_types::since_v4")]
+    pub refuses_puts: bool,
 }
 
 /// The reply to a [`Heartbeat`].
@@ -231,6 +244,18 @@ pub struct SpacePolicy {
     pub is_migration_urgent: bool,
     /// The thousandths of a server's usable space that repair leaves for writes, unless it copies the last copy.
     pub write_reserve_permille: u64,
+    /// Whether any server reports [`CodingStatistics::repair_reserve_bytes`]. Conversions must then hold their space.
+    #[serde(with = "epochfs_types::since_v4")]
+    pub has_unreserved_data: bool,
+    /// Whether the pool has room to convert such data for its age.
+    #[serde(with = "epochfs_types::since_v4")]
+    pub has_conversion_room: bool,
+    /// The thousandths of its coded extents' bytes that such a server reserves for the conversions of drains.
+    #[serde(with = "epochfs_types::since_v4")]
+    pub drain_reserve_permille: u64,
+    /// The bytes by which this server's repair reserve is below its share. They are negative if it lends to others.
+    #[serde(with = "epochfs_types::since_v4")]
+    pub reserve_loan_bytes: i64,
 }
 
 impl SpacePolicy {

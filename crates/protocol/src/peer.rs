@@ -321,6 +321,12 @@ pub enum HoldPurpose {
     UrgentConversion,
     /// A write into an allocated range, which may use the withheld space. It needs feature version 4.
     AllocatedWrite,
+    /// A conversion in a pool with [`crate::map::SpacePolicy::has_unreserved_data`]. It may use the space that coded
+    /// extents have reserved.
+    UnreservedConversion {
+        /// Whether it may also use the space for repairs and for allocated ranges.
+        is_urgent: bool,
+    },
 }
 
 /// Why a write does not fit on a server.

@@ -130,6 +130,14 @@ pub const SAFEGUARDS: &[Safeguard] = &[
     Safeguard::AllocationCheck,
     Safeguard::WithheldSpace,
     Safeguard::ReservationRelease,
+    Safeguard::ExactReservationRelease,
+    Safeguard::HolderReplacement,
+    Safeguard::BackfillBeforeConversion,
+    Safeguard::RepairReserve,
+    Safeguard::ReserveLoan,
+    Safeguard::GarbageBeforeNoSpace,
+    Safeguard::ConversionRoom,
+    Safeguard::DrainReservation,
     Safeguard::RefusedGroupReturn,
 ];
 

@@ -180,7 +180,7 @@ impl Injector {
             Fault::ChangeWeight => self.operator.change_weight().await,
             Fault::PauseMigration => self.pause_migration().await,
             Fault::ToggleCoding => self.toggle_coding().await,
-            Fault::ConvertCodedData => self.operator.request_conversion().await,
+            Fault::ConvertCodedData => drop(self.operator.try_request_conversion().await),
             Fault::ReplaceMember => self.replace_member(world.draw_option([NodeKind::Map, NodeKind::Metadata])).await,
             Fault::OldMembers => {
                 self.restart_with_old_members(world.draw_option([NodeKind::Map, NodeKind::Metadata])).await

@@ -9,7 +9,7 @@ use std::time::Duration;
 use epochfs_admin::are_drained;
 use epochfs_map::{ClusterMap, ServerState};
 use epochfs_protocol::admin::{
-    ChangeReport, ChangeServers, DiagnosisKind, Health, ServerChange, ServerStatus, SetMigration, Status,
+    AdminRefusal, ChangeReport, ChangeServers, DiagnosisKind, Health, ServerChange, ServerStatus, SetMigration, Status,
 };
 use epochfs_protocol::coding::SetCoding;
 use epochfs_protocol::raft::ChangeMembers;
@@ -21,6 +21,7 @@ use tokio::time::sleep;
 use crate::cluster::Cluster;
 use crate::node::{Node, NodeKind, RestartHold};
 use crate::reports::{check_finished_drain, remove_lost_servers, request_stop};
+use crate::settings::LARGE_CAPACITY_BYTES;
 use crate::workloads::markers::MARKER_PATH;
 use crate::world::CrashKind;
 
@@ -186,7 +187,18 @@ impl Operator {
 
     /// Requests three copies of all data that is coded now.
     pub async fn request_conversion(&self) {
-        self.set_coding(SetCoding { should_convert: true, ..SetCoding::default() }).await;
+        assert!(self.try_request_conversion().await, "the pool has no room for three copies");
+    }
+
+    /// Returns false if the pool lacks the room, which only a small one may.
+    pub async fn try_request_conversion(&self) -> bool {
+        let result = self.cluster.call_map_service(&SetCoding { should_convert: true, ..SetCoding::default() }).await;
+        tracing::info!("conversion of all coded data: {result:?}");
+        let capacity_bytes = self.cluster.settings.store.capacity_bytes;
+        let is_valid =
+            |refusal: &AdminRefusal| capacity_bytes < Some(LARGE_CAPACITY_BYTES) && refusal.0.contains("would store");
+        assert!(result.as_ref().err().is_none_or(is_valid), "the conversion was refused: {result:?}");
+        result.is_ok()
     }
 
     /// Replaces a member of the service `kind` by a new node, and destroys the old one.
@@ -206,7 +218,12 @@ impl Operator {
 
     /// Returns the node of `row` if its data, with what it has yet to copy or else `group_bytes`, exceeds what must fit.
     fn find_full_node(&self, row: &ServerStatus, group_bytes: u64) -> Option<Arc<Node>> {
-        let required_bytes = row.statistics.stored_bytes + row.statistics.backfill_remaining_bytes.max(group_bytes);
+        let coding = row.statistics.coding;
+        // Its coded data must fit as fragments and as three copies, beside the repair reserve.
+        let coded_bytes = coding.fragment_bytes.max(coding.unreserved_bytes);
+        let fixed_bytes = coding.repair_reserve_bytes.map_or(0, |reserve_bytes| reserve_bytes + coded_bytes);
+        let required_bytes =
+            row.statistics.stored_bytes + fixed_bytes + row.statistics.backfill_remaining_bytes.max(group_bytes);
         let node = self.cluster.find_node(&row.server.name).filter(|node| !node.is_enlarged.load(Ordering::Relaxed));
         node.filter(|_| required_bytes > self.cluster.settings.get_guaranteed_bytes())
     }

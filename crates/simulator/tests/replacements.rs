@@ -1,4 +1,4 @@
-//! Shows that the scenarios of drains beside coded data fail without their safeguards.
+//! Shows that the scenarios of drains and full pools with coded data fail without their safeguards.
 
 mod detection;
 
@@ -23,4 +23,29 @@ fn early_conversion_is_detected() {
 #[test]
 fn starved_background_work_is_detected() {
     require_failure(Safeguard::YieldLimit, "background_work_under_sustained_load", "starved");
+}
+
+#[test]
+fn drain_without_a_reservation_is_detected() {
+    require_failure(Safeguard::DrainReservation, "drain_of_a_pool_that_fills", "the drain lacks space");
+}
+
+#[test]
+fn write_into_the_repair_reserve_is_detected() {
+    require_failure(Safeguard::RepairReserve, "two_failures_in_a_pool_of_fragments", "the repair lacks space");
+}
+
+#[test]
+fn conversion_without_room_is_detected() {
+    require_failure(Safeguard::ConversionRoom, "two_failures_in_a_pool_of_fragments", "converted without room");
+}
+
+#[test]
+fn full_server_without_a_loan_is_detected() {
+    require_failure(Safeguard::ReserveLoan, "checkpoint_in_a_pool_of_uneven_copies", "spurious ENOSPC");
+}
+
+#[test]
+fn enospc_beside_uncommitted_fragments_is_detected() {
+    require_failure(Safeguard::GarbageBeforeNoSpace, "pool_of_uncommitted_fragments", "spurious ENOSPC");
 }

@@ -140,10 +140,6 @@ fn sum_payload_bytes(extents: &[Extent]) -> u64 {
     extents.iter().map(Extent::get_payload_bytes).sum()
 }
 
-fn sum_data_bytes(extents: &[Extent]) -> u64 {
-    extents.iter().map(Extent::get_data_bytes).sum()
-}
-
 /// Returns each block of the data extents of `extents`, and each other extent.
 fn split_into_parts(extents: &[Extent]) -> Vec<Extent> {
     let split_extent = |extent: &Extent| match extent.kind {
@@ -209,6 +205,12 @@ impl Backfill {
             refusal_reports: Default::default(),
             backfill_changed: Default::default(),
         })
+    }
+
+    /// Returns the space that `extents` take on this member, with what the coded ones reserve.
+    fn sum_stored_bytes(&self, extents: &[Extent]) -> u64 {
+        let coded_extents = extents.iter().filter(|extent| extent.kind == ExtentKind::Coded);
+        sum_payload_bytes(extents) + self.space.scale_coded_bytes(coded_extents.map(Extent::get_data_bytes).sum())
     }
 
     /// Signals that the set of groups that need backfill may have changed.
@@ -327,10 +329,13 @@ impl Backfill {
             let locked = self.node.groups.lock(group);
             (locked.extents.get_stored_bytes(), locked.extents.get_coded_bytes())
         };
+        let [coded_bytes, source_coded_bytes] =
+            [coded_bytes, list.coded_bytes].map(|bytes| self.space.scale_coded_bytes(bytes));
         let (source_bytes, extents, versions) = (list.stored_bytes.unwrap_or(0), list.extents, list.versions);
         let unlisted_bytes = source_bytes.saturating_sub(stored_bytes + sum_payload_bytes(&extents));
-        let missing_bytes =
-            sum_data_bytes(&extents).max((source_bytes + list.coded_bytes).saturating_sub(stored_bytes + coded_bytes));
+        let missing_bytes = self
+            .sum_stored_bytes(&extents)
+            .max((source_bytes + source_coded_bytes).saturating_sub(stored_bytes + coded_bytes));
         let has_oldest_data = gaps.iter().next().is_some_and(|gap| gap.after > Version::ZERO);
         let is_paused = self.node.follower.get_view().migration.is_paused;
         let demand = Demand {
@@ -361,14 +366,15 @@ impl Backfill {
             let (mut batches, mut versions) =
                 (VecDeque::from(split_into_fetches(extents)), VersionSet::from_iter(versions));
             while let Some(mut extents) = batches.pop_front() {
-                let (mut finished_bytes, mut released_bytes) = (sum_payload_bytes(&extents), sum_data_bytes(&extents));
+                let (mut finished_bytes, mut released_bytes) =
+                    (sum_payload_bytes(&extents), self.sum_stored_bytes(&extents));
                 self.fetcher.retain_missing_extents(group, &mut extents);
                 if !extents.is_empty()
                     && self.copy_paced(&sources, phase, priority?, &extents, round).await? == CopyOutcome::Corrupt
                 {
                     // A block without a valid copy must not keep the group's other data from being copied.
                     finished_bytes -= sum_payload_bytes(&extents);
-                    released_bytes -= sum_data_bytes(&extents);
+                    released_bytes = released_bytes.saturating_sub(self.sum_stored_bytes(&extents));
                     match &split_into_parts(&extents)[..] {
                         [Extent { version, .. }] => {
                             record_coverage("backfill: corrupt block skipped");
@@ -419,7 +425,7 @@ impl Backfill {
                 break (buffer, self.node.pacer.get_share_divisor(&fetch, &settings).is_some());
             }
         };
-        let has_space = || self.space.has_backfill_space(sources[0].group, sum_data_bytes(extents));
+        let has_space = || self.space.has_backfill_space(sources[0].group, self.sum_stored_bytes(extents));
         if !has_space() {
             return None;
         }

@@ -19,7 +19,7 @@ pub struct Demand {
     pub group: GroupIndex,
     /// `None` while the repair delay or a pause lasts. The group then needs no new reservation.
     pub priority: Option<Priority>,
-    /// It includes the three copies of coded extents.
+    /// It includes what coded extents reserve.
     pub missing_bytes: u64,
     /// Whether this server has the group's oldest data, and more than it lacks, as after a restart or a return.
     pub is_catching_up: bool,

@@ -21,9 +21,10 @@ pub mod verification;
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
+use epochfs_map::CodingSettings;
 use epochfs_replication::{CodedIndex, Conditions};
 use epochfs_runtime::get_wall_time;
 use epochfs_types::{DataId, Descriptor, GroupIndex, Version, VersionRange};
@@ -60,6 +61,8 @@ pub struct ScanRequests {
     changed: Notify,
     /// The revision whose policies the scans need. It is 0 unless a policy is known to have been set.
     policy_revision: AtomicU64,
+    /// Whether no extent is due for its age, because the pool has no room for its copies.
+    is_expiry_postponed: AtomicBool,
 }
 
 impl ScanRequests {
@@ -67,6 +70,15 @@ impl ScanRequests {
     pub fn request_scans(&self, groups: impl IntoIterator<Item = GroupIndex>) {
         self.pending.lock().0.extend(groups);
         self.changed.notify_one();
+    }
+
+    /// The tracker notices a change at its next pass.
+    pub fn set_expiry_permitted(&self, is_permitted: bool) {
+        self.is_expiry_postponed.store(!is_permitted, Ordering::Relaxed);
+    }
+
+    fn is_expiry_postponed(&self) -> bool {
+        self.is_expiry_postponed.load(Ordering::Relaxed)
     }
 
     pub fn request_all_reports(&self) {
@@ -88,9 +100,11 @@ impl CodedIndex for LockedGroup<'_> {
 
 /// Read `view` under the group's lock. An older one could lack a holder that a descriptor names.
 fn get_conditions<'a>(node: &Node, view: &'a View) -> Conditions<'a> {
+    let replicate_after =
+        if node.groups.scan_requests.is_expiry_postponed() { Duration::MAX } else { view.coding.replicate_after };
     Conditions {
         servers: &view.servers,
-        coding: view.coding,
+        coding: CodingSettings { replicate_after, ..view.coding },
         policy_revision: node.groups.scan_requests.policy_revision.load(Ordering::Relaxed),
         feature_version: view.feature_version,
         repair_delay: view.migration.repair_delay,

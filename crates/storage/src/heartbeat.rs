@@ -60,7 +60,7 @@ impl HeartbeatSender {
     }
 
     fn create_heartbeat(&self, stall: Option<StoreStall>) -> Heartbeat {
-        let (usage, metrics) = (self.space.withheld.apply_to_usage(self.space.get_store_usage()), &self.node.metrics);
+        let ((usage, repair_reserve_bytes), metrics) = (self.space.get_reported_usage(), &self.node.metrics);
         metrics.update_directories(&self.node.groups.store.list_directories());
         let mut inactive_disks = self.node.list_disks();
         let has_changed = self.disk_count.swap(inactive_disks.len(), Ordering::Relaxed) != inactive_disks.len();
@@ -98,6 +98,10 @@ impl HeartbeatSender {
                     reserved_bytes: usage.reserved_bytes,
                     corrupt_fragment_count: usage.corrupt_fragment_count,
                     migrated_bytes: metrics.migration_converted_bytes.get(),
+                    unreserved_bytes: usage.coded_bytes - usage.reserved_bytes,
+                    repair_reserve_bytes,
+                    permanent_bytes: metrics.permanent_coded_bytes.get().max(0) as u64,
+                    refuses_puts: self.space.refuses_puts(),
                 },
                 available_bytes,
                 write_reserve_permille: self.space.get_policy().write_reserve_permille,

@@ -88,6 +88,7 @@ impl Holder {
                 && !payload.is_empty()
                 && fence.server_id == self.node.identity.server_id
                 && self.is_active()
+                && self.node.follower.get_view().coding.is_enabled
                 && self.store_fragment(key, checksums, payload, Space::has_fragment_space).await.is_ok()
             {
                 record_coverage("put: payload retained");

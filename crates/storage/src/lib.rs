@@ -19,6 +19,7 @@ mod backfill;
 mod backfill_reservations;
 mod claims;
 mod coded;
+mod coded_space;
 mod confirmation;
 mod coordinator;
 mod deletion;

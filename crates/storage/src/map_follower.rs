@@ -23,6 +23,7 @@ use crate::backfill::Backfill;
 use crate::coordinator::Coordinator;
 use crate::end_offset::EndOffsets;
 use crate::node::{CALL_TIMEOUT, HOLD_TIMEOUT, Node};
+use crate::space::Space;
 
 /// Time for which a server that is behind waits for the map service before it asks another storage server.
 const PEER_MAP_DELAY: Duration = Duration::from_millis(200);
@@ -168,6 +169,7 @@ pub struct MapUpdater {
     end_offsets: Arc<EndOffsets>,
     coordinator: Arc<Coordinator>,
     backfill: Arc<Backfill>,
+    space: Arc<Space>,
 }
 
 impl MapUpdater {
@@ -177,6 +179,7 @@ impl MapUpdater {
         end_offsets: &Arc<EndOffsets>,
         coordinator: &Arc<Coordinator>,
         backfill: &Arc<Backfill>,
+        space: &Arc<Space>,
     ) -> Arc<Self> {
         Arc::new(Self {
             node: node.clone(),
@@ -184,6 +187,7 @@ impl MapUpdater {
             end_offsets: end_offsets.clone(),
             coordinator: coordinator.clone(),
             backfill: backfill.clone(),
+            space: space.clone(),
         })
     }
 
@@ -267,6 +271,9 @@ impl MapUpdater {
             if map.epoch > previous_epoch {
                 view.eviction_epoch = map.epoch;
             }
+        }
+        if map.epoch > previous_epoch || map.servers_revision > previous_revision {
+            self.space.set_pool_reserve(map.compute_repair_reserve(&map.servers));
         }
         let mut effects = RowEffects::default();
         for group in changed_groups {

@@ -78,6 +78,7 @@ define_metrics! {
     corrupt_fragments: Gauge = "Fragments that have failed their checksums, and are not released yet",
     released_fragments: Counter = "Fragments that were deleted after an inventory",
     coded_bytes: Gauge = "Bytes of coded extents in the groups whose primary is the server",
+    permanent_coded_bytes: Gauge = "Bytes of those coded extents that stay coded by policy",
     degraded_coded_bytes: Gauge = "Bytes of those coded extents that have an unusable fragment",
     conversion_remaining_bytes: Gauge = "Bytes of those coded extents that are due for conversion",
     converted_bytes: Counter = "Bytes of coded extents that the server has converted to three copies",

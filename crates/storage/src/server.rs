@@ -116,7 +116,7 @@ impl Server {
         let lister = DescriptorLister::new(&node, &fetcher);
         let fragment_verifier = FragmentVerifier::new(&node, &lister, &transfer_source);
         let converter = Converter::new(
-            &node,
+            &space,
             &replicator,
             &deleter,
             &fetcher,
@@ -126,7 +126,7 @@ impl Server {
         );
         let tracker = Tracker::new(&node, &deleter, &fetcher, &converter, &inventories);
         let scrubber = Scrubber::new(&node, &deleter, &repairer);
-        let map_updater = MapUpdater::new(&node, &replicator, &end_offsets, &coordinator, &backfill);
+        let map_updater = MapUpdater::new(&node, &replicator, &end_offsets, &coordinator, &backfill, &space);
         let heartbeats = HeartbeatSender::new(&node, &space);
         Self {
             node,

@@ -74,6 +74,7 @@ impl WithheldSpace {
             stored_bytes: usage.stored_bytes + unwritten_bytes,
             available_bytes: usage.available_bytes.saturating_sub(withheld_bytes),
             attainable_bytes: usage.attainable_bytes.saturating_sub(withheld_bytes),
+            free_bytes: usage.free_bytes.saturating_sub(withheld_bytes),
             ..usage
         }
     }

@@ -44,7 +44,9 @@ pub struct Usage {
     pub capacity_bytes: u64,
     /// Bytes of the extents that are not reclaimed, including `reserved_bytes`.
     pub stored_bytes: u64,
-    /// Bytes of the coded extents. They are free on the disk, but only their conversions may use them.
+    /// Bytes of the coded extents.
+    pub coded_bytes: u64,
+    /// The part of `coded_bytes` that is reserved. It is free on the disk, but only conversions may use it.
     pub reserved_bytes: u64,
     /// The part of `reserved_bytes` that is not free, as when a conversion's copy exists but is not yet durable.
     pub overcommitted_bytes: u64,
@@ -54,6 +56,8 @@ pub struct Usage {
     pub corrupt_fragment_count: u64,
     /// Payload bytes that fit now, without the reserve.
     pub available_bytes: u64,
+    /// The same if `reserved_bytes` were 0.
+    pub free_bytes: u64,
     /// Payload bytes that fit once compaction has finished, without the reserve.
     pub attainable_bytes: u64,
     /// The part of the reserve that commits may use once `available_bytes` is 0.
@@ -193,6 +197,8 @@ pub(crate) struct Allocator {
     /// The last commit that did not fit, until it does. Compaction does not count.
     refused_size: CommitSize,
     pub snapshot_size: SnapshotSize,
+    /// The thousandths of each coded extent's length that are reserved.
+    pub reserved_permille: u64,
     /// The segments that have more live bytes than their files, which an old directory has cut off.
     short_segments: Vec<SegmentId>,
     /// That excess. It is not on a disk, but is reserved for its repair.
@@ -223,6 +229,7 @@ impl Allocator {
             is_space_requested: false,
             refused_size: CommitSize::default(),
             snapshot_size: SnapshotSize::default(),
+            reserved_permille: 1000,
             short_segments: short_segments.map(|(segment, _)| segment.id).collect(),
             missing_bytes: 0,
         }
@@ -232,9 +239,10 @@ impl Allocator {
         let free_bytes = self.get_free_bytes();
         let skipped_bytes = self.geometry.get_skipped_garbage_bytes(self.used_bytes, self.segments.len());
         let reclaimable_bytes = self.get_garbage_bytes().saturating_sub(skipped_bytes);
-        let [reserved_bytes, fragment_bytes, corrupt_fragment_count] =
+        let [coded_bytes, fragment_bytes, corrupt_fragment_count] =
             [&self.files.reserved_bytes, &self.files.fragment_bytes, &self.files.corrupt_fragment_count]
                 .map(|counter| counter.load(Ordering::Relaxed));
+        let reserved_bytes = (u128::from(coded_bytes) * u128::from(self.reserved_permille) / 1000) as u64;
         let unavailable_bytes = self.geometry.reserve_bytes + reserved_bytes;
         let overrun_bytes = self.geometry.reserve_bytes - self.geometry.compaction_reserve_bytes;
         // New payloads leave room for those of the directories that are not active.
@@ -253,7 +261,14 @@ impl Allocator {
         Usage {
             capacity_bytes: self.get_capacity_bytes().min(self.get_total_bytes()),
             stored_bytes: self.files.get_live_bytes().saturating_sub(fragment_bytes) + reserved_bytes,
+            coded_bytes,
             reserved_bytes,
+            free_bytes: match excess_deficit_bytes {
+                0 => free_bytes
+                    .saturating_sub(committed_bytes - reserved_bytes)
+                    .min(max_payload_bytes.unwrap_or(u64::MAX)),
+                _ => 0,
+            },
             overcommitted_bytes: unavailable_bytes.saturating_sub(free_bytes + reclaimable_bytes).min(reserved_bytes),
             fragment_bytes,
             corrupt_fragment_count,

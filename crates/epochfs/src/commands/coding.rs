@@ -87,6 +87,12 @@ pub fn describe_coded_data(coding: &CodingView) -> String {
     if coding.due_bytes > 0 {
         text += &format!("; {due} is due for three copies or other holders");
     }
+    if coding.lacks_conversion_room && coding.coded_bytes > 0 {
+        text += "; it stays coded until a quarter of the pool is free";
+    }
+    if coding.repair_reserve_bytes > 0 {
+        text += &format!("; the servers keep {} free for repairs", format_bytes(coding.repair_reserve_bytes));
+    }
     if coding.unreported_group_count > 0 {
         text += &format!("; {} groups have no current report", coding.unreported_group_count);
     }
@@ -96,6 +102,10 @@ pub fn describe_coded_data(coding: &CodingView) -> String {
 /// Says how new writes are saved, and why.
 pub fn describe_code(coding: &CodingView) -> String {
     let state = match &coding.code {
+        Some(code) if coding.full_holder_count > 1 => format!(
+            "on, {code}, but {} servers have no space for fragments, so writes can get three copies",
+            coding.full_holder_count
+        ),
         Some(code) => format!("on, {code}"),
         None if coding.is_enabled => "on, but new writes get three copies".to_owned(),
         None => "off".to_owned(),

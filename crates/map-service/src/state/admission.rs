@@ -7,6 +7,7 @@ use epochfs_protocol::admin::{AdminRefusal, ChangeReport, ServerChange, ServerFo
 use epochfs_runtime::{Safeguard, is_safeguard_enabled};
 use epochfs_types::{FeatureVersion, REPLICA_COUNT, ServerId};
 
+use super::unreserved_space::CodedDemand;
 use super::{Change, MapState, PoolSpace};
 use crate::coded_reports::CodedSummary;
 use crate::text::{format_bytes, join_arguments, join_names, validate_label};
@@ -115,9 +116,25 @@ impl MapState {
     }
 
     /// Returns the reason and the remedy if the active servers that are up cannot hold three copies of everything.
+    ///
+    /// In a pool with spare failure domains, the coded data that no drain converts needs only its fragments.
     pub(crate) fn check_capacity(&self, servers: &ServerTable) -> Result<(), String> {
+        self.check_copy_capacity(servers, false)
+    }
+
+    /// With `converts_all`, all coded data needs three copies, unless a policy keeps it coded.
+    pub(super) fn check_copy_capacity(&self, servers: &ServerTable, converts_all: bool) -> Result<(), String> {
         let space = PoolSpace::new(self, &[]);
-        let candidates = space.list_candidates(servers, |server| server.down_since.is_none());
+        let reserve = self.map.compute_repair_reserve(servers).filter(|reserve| reserve.has_spare_domains);
+        let permanent_permille = space.get_permanent_permille();
+        let (copy_permille, fragment_permille) = match reserve {
+            None => (1000, 0),
+            Some(_) if converts_all => (1000 - permanent_permille, permanent_permille),
+            Some(_) => (space.estimate_drain_permille(servers), 1000),
+        };
+        let demand = CodedDemand { copy_permille, fragment_permille };
+        // A requested conversion moves no group, so it can wait for a restart.
+        let candidates = space.list_candidates(servers, |server| converts_all || server.down_since.is_none());
         let Some(quotas) = compute_replica_quotas(&candidates, self.map.groups.len() as u32) else {
             let domains: BTreeSet<_> = candidates.iter().map(|candidate| candidate.failure_domain).collect();
             return Err(format!(
@@ -129,8 +146,8 @@ impl MapState {
             ));
         };
         for (candidate, quota) in candidates.iter().zip(quotas) {
-            let required_bytes = space.group_bytes.saturating_mul(quota as u64);
-            let usable_bytes = space.servers[&candidate.server_id].get_usable_bytes();
+            let (required_bytes, total_bytes) = space.estimate_server_bytes(candidate.server_id, quota as u64, demand);
+            let usable_bytes = total_bytes - reserve.map_or(0, |reserve| reserve.scale_bytes(total_bytes));
             if required_bytes > usable_bytes / 100 * MAX_FILL_PERCENT {
                 return Err(format!(
                     "server {} would store {}, which is more than {MAX_FILL_PERCENT}% of its usable capacity of {}. \

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use epochfs_map::ServerState;
 use epochfs_protocol::map::ReportRefusedGroups;
 use epochfs_runtime::{Safeguard, is_safeguard_enabled, record_coverage};
-use epochfs_types::{Epoch, FeatureVersion, ServerId};
+use epochfs_types::{Epoch, FeatureVersion, REPLICA_COUNT, ServerId};
 use serde::{Deserialize, Serialize};
 
 use super::{Change, MapState, PoolSpace};
@@ -41,6 +41,8 @@ pub struct SpareSpace {
     pub free_bytes: u64,
     /// The part that a move should leave, so that the server is not full afterwards and keeps its write reserve.
     pub margin_bytes: u64,
+    /// Whether `margin_bytes` includes a repair reserve, which a repair may need to its end.
+    pub has_repair_reserve: bool,
 }
 
 /// How well a group fits on a server.
@@ -139,16 +141,26 @@ impl MapState {
         self.map.groups[index].former_members.iter().any(|former| former.server_id == server_id && former.was_complete)
     }
 
+    /// Returns whether three servers that are up have a complete copy of the group `index`.
+    fn has_all_copies(&self, index: usize) -> bool {
+        let is_up = |server_id| self.map.servers.get(&server_id).is_some_and(|server| server.down_since.is_none());
+        let holders = self.map.groups[index].iter_holders();
+        holders.filter(|(server_id, is_complete)| *is_complete && is_up(*server_id)).count() >= REPLICA_COUNT
+    }
+
     /// Returns how the group `index` fits on `server_id`, which has `spare`. The mean group has `group_bytes`.
     pub(super) fn assess_fit(&self, index: usize, server_id: ServerId, spare: SpareSpace, group_bytes: u64) -> Fit {
         let Some(required_bytes) = self.estimate_required_bytes(index, server_id, group_bytes) else {
             return if self.iter_refusing_members(index).any(|id| id == server_id) { Fit::None } else { Fit::Ample };
         };
         let margin_bytes = if self.has_former_copy(index, server_id) { 0 } else { spare.margin_bytes };
+        // After a refusal, the group would otherwise go to each server with a tight fit in turn.
+        let refusals = &self.group_records[index].space_refusals;
+        let may_use_margin = refusals.is_empty()
+            || spare.has_repair_reserve && !refusals.contains_key(&server_id) && !self.has_all_copies(index);
         if required_bytes.saturating_add(margin_bytes) <= spare.free_bytes {
             Fit::Ample
-        } else if required_bytes < spare.free_bytes && self.group_records[index].space_refusals.is_empty() {
-            // After a refusal, the group would otherwise go to each such server in turn.
+        } else if required_bytes < spare.free_bytes && may_use_margin {
             Fit::Tight
         } else {
             Fit::None

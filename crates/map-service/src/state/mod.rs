@@ -20,11 +20,13 @@ mod reconciliation;
 mod redundancy;
 mod registration;
 mod replacement;
+mod reserve_loans;
 mod restore;
 mod skipped_members;
 mod space;
 #[cfg(test)]
 pub(crate) mod tests;
+mod unreserved_space;
 mod update;
 
 use std::collections::{BTreeMap, VecDeque};

@@ -10,10 +10,11 @@ use epochfs_map::{
 };
 use epochfs_protocol::map::{Capacity, ServerStatistics, SpacePolicy};
 use epochfs_runtime::{Safeguard, is_safeguard_enabled, record_coverage};
-use epochfs_types::ServerId;
+use epochfs_types::{REPLICA_COUNT, ServerId};
 use rustc_hash::FxHashMap;
 
 use super::group_space::SpareSpace;
+use super::unreserved_space::distribute_repair_reserve;
 use super::{Change, Liveness, MapState, ServerRecord, ServerReport};
 
 /// A server, or the pool, is full when less than this part of its capacity is available.
@@ -39,9 +40,11 @@ pub fn is_full(server: &Server, statistics: &ServerStatistics) -> bool {
 
 /// Returns the bytes that fit once the server's fragments are released. A write waits for that before it fails.
 ///
-/// The three copies that replace the fragments are reserved, and so are part of the stored bytes already.
+/// It does only if the three copies that replace the fragments are reserved, and so are part of the stored bytes.
 fn get_attainable_bytes(statistics: &ServerStatistics) -> u64 {
-    let fragment_bytes = statistics.coding.fragment_bytes * u64::from(is_safeguard_enabled(Safeguard::FragmentSpace));
+    let is_released =
+        statistics.coding.repair_reserve_bytes.is_none() && is_safeguard_enabled(Safeguard::FragmentSpace);
+    let fragment_bytes = statistics.coding.fragment_bytes * u64::from(is_released);
     statistics.available_bytes.saturating_add(fragment_bytes)
 }
 
@@ -62,8 +65,13 @@ struct RoleCounts {
 pub struct ServerSpace<'a> {
     pub server_id: ServerId,
     pub server: &'a Server,
-    /// The latest ones, which `record` may not have yet. Their available bytes include the fragments.
+    /// The latest ones, which `record` may not have yet. Their available bytes include the fragments that a write can wait for.
     pub statistics: ServerStatistics,
+    /// All fragments. `statistics` has only those that are not part of its available bytes.
+    pub fragment_bytes: u64,
+    /// Its share of the pool's repair reserve, and the part of that which `statistics` has as available bytes.
+    pub reserve_share_bytes: u64,
+    pub reserve_loan_bytes: i64,
     pub record: &'a ServerRecord,
     counts: RoleCounts,
     /// The usable bytes from which the weights and the pool's capacity follow. See [`set_nominal_bytes`].
@@ -73,7 +81,18 @@ pub struct ServerSpace<'a> {
 impl ServerSpace<'_> {
     /// Returns the bytes that the server can store, without its reserves and what other programs occupy.
     pub fn get_usable_bytes(&self) -> u64 {
-        self.statistics.stored_bytes.saturating_add(self.statistics.available_bytes)
+        self.get_total_bytes().saturating_sub(self.statistics.coding.fragment_bytes + self.reserve_share_bytes)
+    }
+
+    pub fn get_repair_reserve_bytes(&self) -> u64 {
+        self.statistics.coding.repair_reserve_bytes.unwrap_or(0)
+    }
+
+    /// Returns the usable bytes, and those that fragments and the repair reserve take from them.
+    pub fn get_total_bytes(&self) -> u64 {
+        let ServerStatistics { stored_bytes, available_bytes, coding, .. } = self.statistics;
+        let parts = [stored_bytes, available_bytes, coding.fragment_bytes, self.get_repair_reserve_bytes()];
+        parts.into_iter().fold(0, u64::saturating_add)
     }
 
     pub fn is_full(&self) -> bool {
@@ -93,12 +112,14 @@ impl ServerSpace<'_> {
 
 /// The space of all servers at one time.
 pub struct PoolSpace<'a> {
-    state: &'a MapState,
+    pub(super) state: &'a MapState,
     pub servers: BTreeMap<ServerId, ServerSpace<'a>>,
     /// The mean size of one copy of a group, with the reservations of its coded extents.
     pub group_bytes: u64,
     /// The part of `group_bytes` that backfill copies.
     pub replicated_group_bytes: u64,
+    /// The mean bytes of a group's coded extents that are not part of `group_bytes`.
+    pub unreserved_group_bytes: u64,
 }
 
 impl<'a> PoolSpace<'a> {
@@ -114,17 +135,39 @@ impl<'a> PoolSpace<'a> {
             }
             statistics = reports.get(&server_id).copied().unwrap_or(statistics);
             statistics.available_bytes = get_attainable_bytes(&statistics);
-            statistics.coding.fragment_bytes = 0;
+            let fragment_bytes = statistics.coding.fragment_bytes;
+            statistics.coding.fragment_bytes *= u64::from(statistics.coding.repair_reserve_bytes.is_some());
             let counts = counts.get(&server_id).copied().unwrap_or_default();
-            (server_id, ServerSpace { server_id, server, statistics, record, counts, nominal_bytes: 0 })
+            let (reserve_share_bytes, reserve_loan_bytes, nominal_bytes) = Default::default();
+            (
+                server_id,
+                ServerSpace {
+                    server_id,
+                    server,
+                    statistics,
+                    fragment_bytes,
+                    reserve_share_bytes,
+                    reserve_loan_bytes,
+                    record,
+                    counts,
+                    nominal_bytes,
+                },
+            )
         });
         let mut servers: BTreeMap<_, _> = servers.collect();
+        distribute_repair_reserve(&state.map, &mut servers);
         set_nominal_bytes(&mut servers);
-        let group_bytes = estimate_group_bytes(&servers, |statistics| statistics.stored_bytes);
-        let replicated_group_bytes = estimate_group_bytes(&servers, |statistics| {
-            statistics.stored_bytes.saturating_sub(statistics.coding.reserved_bytes)
+        let group_bytes = estimate_group_bytes(&servers, |statistics| {
+            statistics.stored_bytes.saturating_add(statistics.backfill_remaining_bytes)
         });
-        Self { state, group_bytes, replicated_group_bytes, servers }
+        let replicated_group_bytes = estimate_group_bytes(&servers, |statistics| {
+            statistics
+                .stored_bytes
+                .saturating_sub(statistics.coding.reserved_bytes)
+                .saturating_add(statistics.backfill_remaining_bytes)
+        });
+        let unreserved_group_bytes = estimate_group_bytes(&servers, |statistics| statistics.coding.unreserved_bytes);
+        Self { state, group_bytes, replicated_group_bytes, unreserved_group_bytes, servers }
     }
 
     fn get_data_bytes(&self) -> u64 {
@@ -142,10 +185,10 @@ impl<'a> PoolSpace<'a> {
             statistics.backfill_remaining_bytes.max(statistics.backfill_reserved_bytes).max(estimated_bytes);
         let policy = SpacePolicy { write_reserve_permille: statistics.write_reserve_permille, ..Default::default() };
         SpareSpace {
-            free_bytes: statistics.available_bytes.saturating_sub(pending_bytes),
-            margin_bytes: policy
-                .get_write_reserve_bytes(space.get_usable_bytes())
-                .max(server.capacity_bytes / FULL_DIVISOR),
+            free_bytes: (statistics.available_bytes + space.get_repair_reserve_bytes()).saturating_sub(pending_bytes),
+            has_repair_reserve: space.reserve_share_bytes > 0,
+            margin_bytes: space.reserve_share_bytes
+                + policy.get_write_reserve_bytes(space.get_usable_bytes()).max(server.capacity_bytes / FULL_DIVISOR),
         }
     }
 
@@ -167,6 +210,19 @@ impl<'a> PoolSpace<'a> {
     fn get_pool_bytes(&self, is_included: impl Fn(ServerId) -> bool) -> u64 {
         let (candidates, usable_bytes) = self.list_active_servers(&self.state.map.servers, |id, _| is_included(id));
         compute_pool_bytes(&candidates, &usable_bytes)
+    }
+
+    /// Returns the fragments that reduce the result of [`Self::get_pool_bytes`], in its unit.
+    pub(super) fn get_fixed_bytes(&self, is_included: impl Fn(ServerId) -> bool) -> u64 {
+        let servers = self.servers.values().filter(|space| space.server.state == ServerState::Active);
+        let servers = servers.filter(|space| is_included(space.server_id));
+        servers.map(|space| space.statistics.coding.fragment_bytes).sum::<u64>() / REPLICA_COUNT as u64
+    }
+
+    /// Returns whether all groups would fill the active servers that `is_included` accepts to less than `percentage`.
+    fn has_room(&self, is_included: impl Fn(ServerId) -> bool, percentage: u64) -> bool {
+        let fixed_bytes = self.get_fixed_bytes(&is_included);
+        self.get_data_bytes() + fixed_bytes < (self.get_pool_bytes(is_included) + fixed_bytes) / 100 * percentage
     }
 
     /// Returns weights with room for the data and for `growth` eighths of its possible growth.
@@ -211,8 +267,7 @@ impl<'a> PoolSpace<'a> {
         else {
             return Vec::new();
         };
-        let has_pool_space =
-            self.get_data_bytes() < compute_pool_bytes(&candidates, &usable_bytes) / 100 * PLANNED_FILL_PERCENTAGE;
+        let has_pool_space = self.has_room(|_| true, PLANNED_FILL_PERCENTAGE);
         let is_unbalanced = |(index, server_id): &(usize, ServerId)| {
             let count = counts[*index];
             // The planner rounds shares toward the current counts. Writes must not wait for a plan that changes nothing.
@@ -237,22 +292,24 @@ impl<'a> PoolSpace<'a> {
         let servers =
             self.servers.iter().filter(|(id, space)| space.is_full() || (is_replaced(id) && !space.has_recovered()));
         let server_ids: BTreeSet<_> = servers.map(|(server_id, _)| *server_id).collect();
-        let pool_bytes = self.get_pool_bytes(|id| {
+        let is_substitute = |id| {
             !server_ids.contains(&id) && (self.servers[&id].record.liveness == Liveness::Healthy || is_replaced(&id))
-        });
+        };
         let percentage = REPLACEMENT_FILL_PERCENTAGES[usize::from(server_ids.iter().all(is_replaced))];
-        if self.get_data_bytes() < pool_bytes / 100 * percentage { server_ids } else { BTreeSet::new() }
+        if self.has_room(is_substitute, percentage) { server_ids } else { BTreeSet::new() }
     }
 
     /// Returns the bytes that fit once the groups have moved, unless the pool is full or a full member cannot gain space.
     pub fn get_balanced_available_bytes(&self) -> Option<u64> {
-        let pool_bytes = self.get_pool_bytes(|server_id| self.servers[&server_id].record.liveness.is_usable());
+        let is_usable = |server_id| self.servers[&server_id].record.liveness.is_usable();
+        let pool_bytes = self.get_pool_bytes(is_usable);
         let available_bytes = pool_bytes.saturating_sub(self.get_data_bytes());
         let mut full_members = self.servers.values().filter(|space| space.is_full_member());
         let can_gain_space = full_members.all(|space| space.counts.leaving > 0 && !self.state.map.migration.is_paused)
             || !self.list_replaceable_servers(&BTreeSet::new()).is_empty()
             || (!self.state.map.migration.is_paused && !self.list_unbalanced_servers().is_empty());
-        (available_bytes > pool_bytes / FULL_DIVISOR && can_gain_space).then_some(available_bytes)
+        (available_bytes > (pool_bytes + self.get_fixed_bytes(is_usable)) / FULL_DIVISOR && can_gain_space)
+            .then_some(available_bytes)
     }
 
     /// Returns whether a full member has copies that the migration will release.
@@ -260,8 +317,10 @@ impl<'a> PoolSpace<'a> {
         self.servers.values().any(|space| space.is_full_member() && space.counts.leaving > 0)
     }
 
+    /// Returns the space for three copies, without fragments that stay.
+    ///
     /// Files are striped over all groups, so unless groups move, the member that fills first limits the available bytes.
-    pub fn compute_capacity(&self) -> Capacity {
+    pub(super) fn compute_replicated_capacity(&self) -> Capacity {
         let total_bytes = self.get_pool_bytes(|_| true);
         let available_bytes = self.get_balanced_available_bytes().unwrap_or_else(|| {
             let limits = self.servers.values().filter_map(|space| {
@@ -279,7 +338,7 @@ impl<'a> PoolSpace<'a> {
     pub fn get_median_available_permille(&self) -> u64 {
         let members = self.servers.values().filter(|space| space.counts.member > 0);
         let mut values: Vec<_> = members
-            .map(|space| space.statistics.available_bytes / space.get_usable_bytes().div_ceil(1000).max(1))
+            .map(|space| space.statistics.available_bytes / space.get_total_bytes().div_ceil(1000).max(1))
             .collect();
         values.sort_unstable();
         values.get(values.len().saturating_sub(1) / 2).copied().unwrap_or(0)
@@ -297,7 +356,9 @@ fn set_nominal_bytes(servers: &mut BTreeMap<ServerId, ServerSpace>) {
         let median_bytes = equal_spaces[(equal_spaces.len() - 1) / 2].get_usable_bytes();
         for space in equal_spaces {
             let usable_bytes = space.get_usable_bytes();
-            let is_noise = usable_bytes.abs_diff(median_bytes) <= median_bytes / USABLE_BYTES_NOISE_DIVISOR;
+            let fixed_bytes = space.get_total_bytes() - usable_bytes;
+            let is_noise =
+                usable_bytes.abs_diff(median_bytes) <= (median_bytes + fixed_bytes) / USABLE_BYTES_NOISE_DIVISOR;
             space.nominal_bytes = if is_noise { median_bytes } else { usable_bytes };
         }
     }
@@ -335,7 +396,7 @@ fn estimate_group_bytes(servers: &BTreeMap<ServerId, ServerSpace>, get_bytes: fn
     for ServerSpace { statistics, counts, .. } in
         servers.values().filter(|space| space.record.liveness != Liveness::Down)
     {
-        bytes += u128::from(get_bytes(statistics)) + u128::from(statistics.backfill_remaining_bytes);
+        bytes += u128::from(get_bytes(statistics));
         copy_count += u128::from(if statistics.backfill_remaining_bytes > 0 { counts.holder } else { counts.complete });
     }
     bytes.checked_div(copy_count).map_or(0, |bytes| bytes.try_into().unwrap_or(u64::MAX))

@@ -9,13 +9,20 @@ use epochfs_runtime::{Safeguard, is_safeguard_enabled};
 use epochfs_types::{PARITY_COUNT, ServerId};
 
 use crate::coded_reports::CodedSummary;
-use crate::state::MapState;
+use crate::state::{MapState, PoolSpace, ServerSpace};
 use crate::text::{format_bytes, join_names};
 
 pub(super) fn create_coding_status(state: &MapState, coded: &CodedSummary) -> CodingStatus {
     let (placement, width_limit) = state.map.compute_holder_placement();
     let fragment_sizes = state.server_records.values().map(|record| record.statistics.coding.fragment_bytes);
+    let space = PoolSpace::new(state, &[]);
+    let active_servers = space.servers.values().filter(|space| space.server.state == ServerState::Active);
+    let is_full_holder =
+        |space: &&ServerSpace| space.server.down_since.is_none() && space.statistics.coding.refuses_puts;
     CodingStatus {
+        full_holder_count: active_servers.clone().filter(is_full_holder).count() as u32,
+        repair_reserve_bytes: active_servers.map(|space| space.get_repair_reserve_bytes()).sum(),
+        lacks_conversion_room: space.has_unreserved_data() && !space.has_conversion_room(),
         settings: state.map.coding,
         width: placement.get_width(),
         width_limit,

@@ -5,6 +5,7 @@
 pub(super) mod commits;
 pub(super) mod conversions;
 pub(super) mod disks;
+pub(super) mod full_pools;
 pub(super) mod health;
 pub(super) mod overload;
 pub(super) mod policies;

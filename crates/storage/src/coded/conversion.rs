@@ -25,7 +25,7 @@ use crate::holder::Holder;
 use crate::node::{CALL_TIMEOUT, HOLD_TIMEOUT, Node};
 use crate::pacer::{Activity, Fetch, POLL_INTERVAL, Priority};
 use crate::peer::Peer;
-use crate::space::{Reservation, reserve_peer_space};
+use crate::space::{Reservation, Space, reserve_peer_space};
 use crate::transfer::Fetcher;
 use crate::transfer_source::TransferSource;
 
@@ -42,6 +42,7 @@ pub(super) struct Job {
 /// Runs the conversions of the groups whose primary is this server.
 pub struct Converter {
     pub(super) node: Arc<Node>,
+    pub(super) space: Arc<Space>,
     pub(super) replicator: Arc<Replicator>,
     deleter: Arc<Deleter>,
     fetcher: Arc<Fetcher>,
@@ -55,7 +56,7 @@ pub struct Converter {
 
 impl Converter {
     pub fn new(
-        node: &Arc<Node>,
+        space: &Arc<Space>,
         replicator: &Arc<Replicator>,
         deleter: &Arc<Deleter>,
         fetcher: &Arc<Fetcher>,
@@ -64,7 +65,8 @@ impl Converter {
         budget_bytes: usize,
     ) -> Arc<Self> {
         Arc::new(Self {
-            node: node.clone(),
+            node: space.node.clone(),
+            space: space.clone(),
             replicator: replicator.clone(),
             deleter: deleter.clone(),
             fetcher: fetcher.clone(),
@@ -321,7 +323,7 @@ impl Converter {
         Ok((active, peers))
     }
 
-    /// Reserves `bytes` on the other members that may lack the descriptor, which has reserved them on the rest.
+    /// Reserves `bytes` on the other members on which the descriptor may not have reserved them.
     pub(super) async fn reserve_member_space(
         &self,
         job: &Job,
@@ -333,6 +335,10 @@ impl Converter {
             Some(ConversionReason::NoRedundancy | ConversionReason::BlockedWrite) => HoldPurpose::UrgentConversion,
             _ => HoldPurpose::Conversion,
         };
+        if self.space.get_coded_space().has_unreserved_members() {
+            let hold = self.space.try_hold_conversion_space(&peers, bytes, purpose == HoldPurpose::UrgentConversion);
+            return hold.await.ok_or(Interruption::NoSpace);
+        }
         if let Ok(reservations) = reserve_peer_space(&peers, needs_space, bytes, purpose).await {
             return Ok(reservations);
         }

@@ -8,7 +8,7 @@ use epochfs_protocol::coding::{InventoryEntry, RequestInventory, SpaceNeed, Subm
 use epochfs_protocol::peer::PeerRefusal;
 use epochfs_runtime::{Batcher, Safeguard, is_safeguard_enabled, record_coverage};
 use epochfs_store::FragmentInfo;
-use epochfs_types::{FragmentKey, GroupIndex, ServerId};
+use epochfs_types::{FragmentKey, GroupIndex, MAX_EXTENT_BYTES, ServerId};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
@@ -87,9 +87,13 @@ impl InventorySender {
         // Each primary has its own queue, so that a frozen one delays no other.
         let mut queues = BTreeMap::<ServerId, Batcher<GroupIndex, ()>>::new();
         let mut last_full_inventory = None::<(Instant, Option<SpaceNeed>)>;
+        let mut was_full = false;
         loop {
-            let need = self.space.get_fragment_space_need();
-            if last_full_inventory.is_none_or(|(time, sent_need)| time.elapsed() >= self.get_interval(sent_need, need))
+            let (need, is_full) = (self.space.get_fragment_space_need(), self.space.needs_garbage_release());
+            let has_become_full = !std::mem::replace(&mut was_full, is_full) && is_full;
+            if has_become_full
+                || last_full_inventory
+                    .is_none_or(|(time, sent_need)| time.elapsed() >= self.get_interval(sent_need, need))
             {
                 last_full_inventory = Some((Instant::now(), need));
                 self.schedule_stored_groups(|_| true);
@@ -123,7 +127,9 @@ impl InventorySender {
             Some(SpaceNeed::BlockedWrite) => POLL_INTERVAL,
             Some(SpaceNeed::RefusedPuts) => self.intervals.request_interval,
             // No primary asks for an inventory if its predecessor has converted the extent.
-            None if !self.is_in_service() => self.intervals.request_interval,
+            None if !self.is_in_service() || !self.space.has_fragment_space(MAX_EXTENT_BYTES) => {
+                self.intervals.request_interval
+            }
             None => self.intervals.inventory_interval,
         }
     }
@@ -181,7 +187,11 @@ impl InventorySender {
         let (holder, space_need) = (self.node.identity, self.space.get_fragment_space_need());
         let view = self.node.follower.get_view().clone();
         // A release fences its write, which may still be committed with a spare while this holder is draining.
-        let offers_all = space_need.is_some() || !self.is_in_service();
+        let refuses_puts = space_need.is_some() && !self.space.has_fragment_space(0);
+        let offers_all = refuses_puts
+            || space_need == Some(SpaceNeed::BlockedWrite)
+            || self.space.needs_garbage_release()
+            || !self.is_in_service();
         let create_entry = |FragmentInfo { key, is_corrupt, put_time, .. }| InventoryEntry {
             key,
             is_corrupt,

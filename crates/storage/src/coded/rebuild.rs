@@ -85,7 +85,10 @@ impl Converter {
             result = self.copy_to_spares(job, spares, purpose) => result?,
             () = self.wait_for_outdated_fetch(job, purpose) => return Err(Interruption::Cancelled),
         };
-        let reservations = self.reserve_member_space(job, job.descriptor.ranges.get_payload_bytes() as u64).await?;
+        let reservations = match self.space.get_coded_space().has_unreserved_members() {
+            true => [None, None],
+            false => self.reserve_member_space(job, job.descriptor.ranges.get_payload_bytes() as u64).await?,
+        };
         let replication = self.order_descriptor(job, &receipts, reservations)?;
         self.replicator.finish_replication(replication, || ()).await.map_err(|_| Interruption::Cancelled)?;
         self.node.pacer.record_fetched_bytes(Activity::Conversion, written_bytes);

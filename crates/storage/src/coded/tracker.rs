@@ -145,8 +145,13 @@ impl Tracker {
         let _reports = spawn_owned(self.reports.clone().send_reports());
         let _policies = spawn_owned(self.converter.policies.clone().poll_policies());
         let (mut reported_view, mut report_time, mut request_time) = (View::default(), Instant::now(), Instant::now());
+        let mut was_expiry_postponed = false;
         loop {
             let (start_time, view) = (Instant::now(), node.follower.get_view().clone());
+            if node.groups.scan_requests.is_expiry_postponed() != was_expiry_postponed {
+                was_expiry_postponed = !was_expiry_postponed;
+                self.scanned_groups.values_mut().for_each(|scanned| scanned.expiry = start_time);
+            }
             let (requested_groups, mut reports_all) = std::mem::take(&mut *node.groups.scan_requests.pending.lock());
             reports_all |= start_time >= report_time || !has_same_conditions(&view, &reported_view);
             let mut groups = BTreeSet::from_iter(self.scanned_groups.keys().chain(&requested_groups).copied());
@@ -275,6 +280,7 @@ impl Tracker {
             self.scanned_groups.values().map(|scanned| get_bytes(&scanned.report) as i64).sum()
         };
         self.node.metrics.coded_bytes.set(sum_bytes(|report| report.coded_bytes));
+        self.node.metrics.permanent_coded_bytes.set(sum_bytes(|report| report.permanent_bytes));
         self.node.metrics.degraded_coded_bytes.set(sum_bytes(|report| report.degraded_bytes));
         self.node.metrics.conversion_remaining_bytes.set(sum_bytes(|report| report.due_bytes));
     }

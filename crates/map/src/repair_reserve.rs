@@ -1,0 +1,54 @@
+//! Decides whether coded data must reserve the space of three copies, or only the space for the repair of two servers.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use epochfs_types::{FeatureVersion, MAX_WIDTH, PARITY_COUNT, ServerId};
+
+use crate::{ClusterMap, Server, ServerState};
+
+/// The servers do not receive exactly equal parts of a repair.
+const IMBALANCE_PERMILLE: u64 = 20;
+
+/// The part of each server that only repairs may use, while coded data reserves no copies.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct RepairReserve {
+    /// Thousandths of a server's usable space. The other servers' reserves hold the data of the two largest.
+    pub permille: u64,
+    /// Whether each fragment has a spare after two losses. Otherwise the reserve applies only to a server that has got
+    /// more coded data than it can convert while the pool had more failure domains.
+    pub has_spare_domains: bool,
+}
+
+impl RepairReserve {
+    /// Returns `bytes` times [`Self::permille`].
+    pub fn scale_bytes(self, bytes: u64) -> u64 {
+        (u128::from(bytes) * u128::from(self.permille) / 1000) as u64
+    }
+}
+
+impl ClusterMap {
+    /// Returns the reserve for `servers`, a version of the server table, or `None` if coded data must reserve its copies.
+    ///
+    /// A server that is down counts, so that a restart changes no server's space.
+    pub fn compute_repair_reserve(&self, servers: &BTreeMap<ServerId, Server>) -> Option<RepairReserve> {
+        let active_servers = Vec::from_iter(servers.values().filter(|server| server.state == ServerState::Active));
+        let domain_count = BTreeSet::from_iter(active_servers.iter().map(|server| &server.failure_domain)).len();
+        if self.feature_version < FeatureVersion::V4 || !self.coding.was_enabled || domain_count < MAX_WIDTH {
+            return None;
+        }
+        // Data follows the weights, and in a full pool the capacities.
+        let compute_lost_permille = |get_size: fn(&Server) -> u64| {
+            let mut sizes = Vec::from_iter(active_servers.iter().map(|server| u128::from(get_size(server))));
+            sizes.sort_unstable();
+            let lost_size: u128 = sizes.iter().rev().take(PARITY_COUNT).sum();
+            (1000 * lost_size).div_ceil(sizes.iter().sum::<u128>().max(1)) as u64
+        };
+        let lost_permille = compute_lost_permille(|server| server.weight.into())
+            .max(compute_lost_permille(|server| server.capacity_bytes));
+        // With so unequal servers, the code is narrow or off, and the reserve would cost more than it saves.
+        (lost_permille <= 1000 * PARITY_COUNT as u64 / (MAX_WIDTH - PARITY_COUNT) as u64).then_some(RepairReserve {
+            permille: lost_permille + IMBALANCE_PERMILLE,
+            has_spare_domains: domain_count >= MAX_WIDTH + PARITY_COUNT,
+        })
+    }
+}
