@@ -29,6 +29,8 @@ pub(crate) struct Resources {
     pub cancelled_calls: CancelledCalls,
     pub write_budget: WriteBudget,
     pub read_cache: ReadCache,
+    /// Number of sessions that are being ended, and can have copies of this client's locks.
+    pub peer_count: tokio::sync::watch::Sender<usize>,
     pub job_loads: parking_lot::Mutex<JobLoads>,
     pub external_cache: OnceLock<Arc<dyn ExternalCache>>,
 }
@@ -48,6 +50,7 @@ impl Resources {
             write_budget: WriteBudget::new(options.write_buffer_bytes),
             read_cache: ReadCache::new(options.read_cache_bytes),
             job_loads: JobLoads::new(epochfs_runtime::get_boot_time()).into(),
+            peer_count: Default::default(),
             external_cache: OnceLock::new(),
             options,
         }

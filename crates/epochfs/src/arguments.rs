@@ -47,10 +47,14 @@ impl GlobalArguments {
         Ok(AdminClient::new(&config)?.with_timeout(self.request_timeout))
     }
 
+    /// Returns the path that `--config` gives, unless the environment has the same one.
+    pub fn find_explicit_config_path(&self) -> Option<&PathBuf> {
+        self.config.as_ref().filter(|path| std::env::var_os("EPOCHFS_CONFIG").is_none_or(|value| **path != value))
+    }
+
     /// Returns the option that a suggested command needs, if the environment does not select this cluster.
     pub fn get_config_option(&self) -> ConfigOption {
-        let path =
-            self.config.as_ref().filter(|path| std::env::var_os("EPOCHFS_CONFIG").is_none_or(|value| **path != value));
+        let path = self.find_explicit_config_path();
         path.and_then(|path| std::path::absolute(path).ok()).map(|path| ConfigOption::new(&path)).unwrap_or_default()
     }
 

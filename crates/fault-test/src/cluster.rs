@@ -144,6 +144,24 @@ impl Cluster {
         Ok(())
     }
 
+    /// Starts successors of the mount `name` until one has taken over.
+    pub fn replace_mount(&mut self, name: &str) -> Result<()> {
+        let mut command = Network::create_command(self.get_host(name), &self.binary);
+        command.args(["mount", "--replace", "--foreground", "--max-pause", "3s"]).arg(self.get_directory(name));
+        command.stderr(File::options().append(true).open(self.directory.join(format!("{name}.log")))?);
+        let process = self.nodes.get_mut(name).and_then(|node| node.process.as_mut()).context("it is not running")?;
+        let mut successor = Process(command.spawn()?);
+        let status = retry_until_success(|| {
+            if successor.0.try_wait()?.is_some() {
+                successor = Process(command.spawn()?);
+            }
+            process.0.try_wait()?.with_context(|| format!("no successor has taken over; see {name}.log"))
+        })?;
+        ensure!(status.success(), "{name} has ended with {status}; see {name}.log");
+        *process = successor;
+        Ok(())
+    }
+
     pub fn signal_nodes(&self, names: &[String], signal: Signal) -> Result<()> {
         let mut processes = names.iter().filter_map(|name| self.nodes[name].process.as_ref());
         Ok(processes.try_for_each(|process| kill(Pid::from_raw(process.0.id() as i32), signal))?)

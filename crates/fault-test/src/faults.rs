@@ -54,6 +54,8 @@ pub enum Fault {
     RebuildFragments,
     /// Replaces a server while all files have the policy `coded`
     MoveFragments,
+    /// Replaces a mount's process while a storage server is killed, and again afterwards
+    ReplaceMount,
     /// Freezes a mount, which has claims on the file of slabs
     PauseWriter,
     /// Starts a further mount that writes slabs, kills it, and evicts it. Its unsaved writes may be lost
@@ -122,6 +124,14 @@ impl FaultInjector<'_> {
                 self.cluster.run_admin(&format!("{command} coded"))?;
                 self.replace_server()?;
                 self.cluster.run_admin(&format!("{command} copies")).map(drop)
+            }
+            Fault::ReplaceMount => {
+                let ([mount], servers) = (self.choose_nodes("mount"), self.choose_nodes::<1>("storage"));
+                self.cluster.kill_nodes(&servers)?;
+                self.cluster.replace_mount(&mount)?;
+                self.cluster.start_nodes(&servers)?;
+                self.wait_random_time();
+                self.cluster.replace_mount(&mount)
             }
             Fault::ReplaceServer => self.replace_server(),
             Fault::RestoreOldDisk => self.restore_old_disk(),

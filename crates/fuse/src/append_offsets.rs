@@ -32,7 +32,29 @@ pub struct AppendOffsets {
     guard_created: Notify,
 }
 
+#[derive(serde::Serialize, serde::Deserialize)]
+pub struct AppendSnapshot {
+    min_offset: u64,
+    excluded_offset: Option<u64>,
+    is_watched: bool,
+}
+
 impl AppendOffsets {
+    pub fn take_snapshot(&self) -> AppendSnapshot {
+        let Self { min_offset, excluded_offset, is_watched, guard_count: _, guard_created: _ } = self;
+        AppendSnapshot {
+            min_offset: min_offset.load(Ordering::SeqCst),
+            excluded_offset: *excluded_offset.lock(),
+            is_watched: is_watched.load(Ordering::SeqCst),
+        }
+    }
+
+    pub fn restore_snapshot(&self, AppendSnapshot { min_offset, excluded_offset, is_watched }: AppendSnapshot) {
+        self.min_offset.store(min_offset, Ordering::SeqCst);
+        *self.excluded_offset.lock() = excluded_offset;
+        self.is_watched.store(is_watched, Ordering::SeqCst);
+    }
+
     /// Records that the next write request is no append if it has `offset`, unless the file shrinks.
     pub fn exclude_offset(&self, offset: u64) {
         *self.excluded_offset.lock() = Some(offset);

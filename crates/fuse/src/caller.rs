@@ -60,7 +60,7 @@ impl From<&fuser::Request> for Caller {
 }
 
 /// A system call in which a thread is blocked.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct SystemCall {
     pub number: i64,
     pub arguments: [u64; 6],

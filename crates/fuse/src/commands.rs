@@ -30,6 +30,8 @@ pub enum Query {
     CheckTreeRemoval,
     /// Returns the `EffectivePolicy`.
     GetPolicy,
+    /// Returns the abstract name of the socket to which a successor connects.
+    GetHandoverAddress,
     /// Returns the result of the mount's [`Locator`].
     Locate(StripeRange),
     /// Returns a [`CheckpointCheck`] of the directory.

@@ -14,7 +14,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, Output};
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use fuser::{Config, Filesystem, Session, SessionACL};
+use fuser::{Filesystem, Session};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
 use rustix::mount::{MountFlags, UnmountFlags};
@@ -23,6 +23,7 @@ use rustix::process::{getgid, getuid};
 
 use self::block_mount::mount_loop_device;
 pub use self::block_mount::pin_mount_namespace;
+pub use self::handshake::{Handshake, repeat_handshake};
 use crate::MountOptions;
 use crate::request_limit::RequestLimit;
 
@@ -58,19 +59,20 @@ impl Connection {
         })
     }
 
+    /// Takes the responsibility for a file system that another process has attached.
+    pub fn adopt(mount_point: &Path, device: OwnedFd) -> Self {
+        let (is_detached, _namespace) = (AtomicBool::new(false), pin_mount_namespace().ok());
+        Self { mount_point: mount_point.to_owned(), device, is_detached, _namespace }
+    }
+
     /// Answers the kernel's `FUSE_INIT` with the settings of `file_system`, and with `limit`.
     pub fn open_session<F: Filesystem>(
         &self,
         file_system: F,
         options: &MountOptions,
         limit: RequestLimit,
-    ) -> io::Result<Session<F>> {
-        let mut config = Config::default();
-        config.mount_options = vec![fuser::MountOption::DefaultPermissions];
-        config.acl = if options.allow_other { SessionACL::All } else { SessionACL::Owner };
-        config.n_threads = Some(options.thread_count.max(1));
-        config.clone_fd = true;
-        handshake::run_handshake(&self.device, file_system, config, limit)
+    ) -> io::Result<(Session<F>, Handshake)> {
+        handshake::run_handshake(&self.device, file_system, options, limit)
     }
 
     /// Detaches the file system, even if it is in use. After the connection's end, its path can have another mount.

@@ -39,7 +39,30 @@ pub struct IoUringSupport {
     has_received_poll: AtomicBool,
 }
 
+#[derive(serde::Serialize, serde::Deserialize)]
+pub struct IoUringSnapshot {
+    defects: Option<OffsetDefects>,
+    has_received_poll: bool,
+}
+
 impl IoUringSupport {
+    pub fn take_snapshot(&self) -> Result<IoUringSnapshot, crate::handover::Obstacle> {
+        let Self { defects, has_probe_ended, has_received_poll } = self;
+        if !*has_probe_ended.borrow() {
+            return Err("its tests of the kernel have not ended".to_owned());
+        }
+        Ok(IoUringSnapshot {
+            defects: defects.get().copied(),
+            has_received_poll: has_received_poll.load(Ordering::SeqCst),
+        })
+    }
+
+    pub fn restore_snapshot(&self, IoUringSnapshot { defects, has_received_poll }: IoUringSnapshot) {
+        defects.map(|defects| self.defects.set(defects));
+        self.has_probe_ended.send_replace(true);
+        self.has_received_poll.store(has_received_poll, Ordering::SeqCst);
+    }
+
     pub fn record_poll(&self) {
         self.has_received_poll.store(true, Ordering::SeqCst);
     }
@@ -73,6 +96,11 @@ pub struct IoUringOperations {
 }
 
 impl IoUringOperations {
+    /// Returns whether a request can be followed by its repetition.
+    pub fn has_unfinished_call(&self) -> bool {
+        !self.reads.lock().is_empty() || !self.writes.lock().is_empty()
+    }
+
     /// Returns whether `offset` is that of a recent accepted request, or there is none.
     fn may_be_descriptor_offset(&self, offset: u64) -> bool {
         let offsets = self.recent_offsets.lock();

@@ -2,6 +2,7 @@
 
 mod calls;
 mod direct_raise;
+mod handover;
 mod own_descriptors;
 mod pages;
 mod probe;
@@ -24,6 +25,7 @@ use tokio::sync::{RwLock, RwLockReadGuard, oneshot};
 use tokio::task::AbortHandle;
 
 use self::direct_raise::DirectRaise;
+pub use self::handover::KernelFilesSnapshot;
 pub use self::own_descriptors::OWN_HANDLE;
 pub use self::pages::KernelCache;
 pub use self::probe::build_probe_time;
@@ -33,6 +35,7 @@ pub use self::table::KernelFiles;
 use crate::mount_state::MountState;
 use crate::open_file::OpenFile;
 use crate::page_padding::PagePadding;
+use crate::request_gate::{RequestGate, WorkClass};
 use crate::thread_progress::PendingReplies;
 
 struct DriverState {
@@ -59,6 +62,7 @@ struct DriverState {
 pub struct KernelFile {
     inode_id: InodeId,
     mount: Weak<MountState>,
+    gate: Arc<RequestGate>,
     /// The locks of the file table and of the client library follow this one.
     state: Mutex<DriverState>,
     /// Whether a running call can have read the size of a fence.
@@ -130,6 +134,7 @@ impl KernelFile {
         Arc::new(Self {
             inode_id: InodeId(attributes.ino.0),
             mount: Arc::downgrade(mount),
+            gate: mount.gate.clone(),
             state: Mutex::new(state),
             may_have_fence_size: AtomicBool::new(false),
             descriptor_users: Default::default(),
@@ -263,6 +268,7 @@ impl KernelFile {
             Action::StartCall { id, call, caller } => {
                 let (file, mount) = (self.clone(), mount.clone());
                 runtime.spawn(async move {
+                    let _permit = file.gate.enter(WorkClass::KernelUpdate).await;
                     let result = file.run_call(mount, call, caller).await;
                     file.send_event(Event::CallFinished(id, result));
                 });
@@ -301,11 +307,13 @@ impl KernelFile {
             }
         };
         let lease = if lease == PageLease::Read { Lease::Read } else { Lease::Exclusive };
+        let permit = self.gate.enter(WorkClass::Call).await;
         let _exclusion_guard = self.page_exclusion.write().await;
         self.resizing_replies.wait_until_applied().await;
         let demand = async move { file?.get_file().demand_lease_or_watch(lease).await.ok() };
         let Some(guard) = demand.await else { return send_event(Event::LeaseRefused, None) };
         send_event(if guard.is_watch() { Event::WatchGranted } else { Event::LeaseGranted }, Some(&guard));
+        drop(permit);
         guard.wait_for_recall().await;
         send_event(Event::LeaseRecalled, Some(&guard));
         std::future::pending().await

@@ -28,6 +28,24 @@ struct InodeGeneration {
 pub struct KernelGenerations(RwLock<FxHashMap<InodeId, Arc<InodeGeneration>>>);
 
 impl KernelGenerations {
+    pub fn take_snapshot(&self) -> Vec<(InodeId, u64, bool)> {
+        let generations = self.0.read();
+        let entries = generations.iter().map(|(inode_id, generation)| {
+            let InodeGeneration { value, is_unsent, fence_mutex: _ } = &**generation;
+            (*inode_id, value.load(Ordering::SeqCst), is_unsent.load(Ordering::SeqCst))
+        });
+        entries.collect()
+    }
+
+    pub fn restore_snapshot(&self, entries: Vec<(InodeId, u64, bool)>) {
+        self.0.write().extend(entries.into_iter().map(|(inode_id, value, is_unsent)| {
+            (
+                inode_id,
+                Arc::new(InodeGeneration { value: value.into(), is_unsent: is_unsent.into(), ..Default::default() }),
+            )
+        }));
+    }
+
     /// Returns the generation for an entry reply.
     pub fn publish_generation(&self, inode_id: InodeId) -> Generation {
         Generation(self.0.read().get(&inode_id).map_or(0, |generation| {

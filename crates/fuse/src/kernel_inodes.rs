@@ -11,22 +11,35 @@ use epochfs_client::metadata::MetadataError;
 use fuser::{FileAttr, FileType, INodeNo, SetAttr, TimeOrNow};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
 
 use crate::kernel_nodes::NodeEntry;
 
-struct KernelInode {
+#[derive(Clone, Serialize, Deserialize)]
+pub struct KernelInode {
     /// The entry replies that the kernel has not forgotten.
     lookup_count: u64,
+    #[serde(with = "crate::handover::encodings::FileAttrEncoding")]
     attributes: FileAttr,
     /// The name in the last entry reply that had one.
     entry: Option<NodeEntry>,
 }
 
+pub type KernelInodeTable = FxHashMap<INodeNo, KernelInode>;
+
 /// The kernel's inodes, except regular files.
 #[derive(Default)]
-pub struct KernelInodes(Mutex<FxHashMap<INodeNo, KernelInode>>);
+pub struct KernelInodes(Mutex<KernelInodeTable>);
 
 impl KernelInodes {
+    pub fn take_snapshot(&self) -> KernelInodeTable {
+        self.0.lock().clone()
+    }
+
+    pub fn restore_snapshot(&self, table: KernelInodeTable) {
+        *self.0.lock() = table;
+    }
+
     /// Call it before each entry reply. Returns the former entry of a directory that had another parent.
     pub fn record_entry(&self, entry: Option<&NodeEntry>, attributes: FileAttr) -> Option<NodeEntry> {
         let mut inodes = (attributes.kind != FileType::RegularFile).then(|| self.0.lock())?;

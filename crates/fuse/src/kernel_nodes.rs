@@ -16,6 +16,7 @@ use epochfs_client::metadata::{EntryName, FileType, InodeId};
 use fuser::INodeNo;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
 
 use crate::caller::is_thread_alive;
 
@@ -29,14 +30,14 @@ const MAX_NAME_COUNT: usize = 16;
 const MIN_PRUNED_THREAD_COUNT: usize = 1024;
 
 /// A name in one of the kernel's directories.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct NodeEntry {
     pub parent: INodeNo,
     pub name: EntryName,
 }
 
 /// The result of a lookup.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 struct FoundNode {
     node: INodeNo,
     inode_id: InodeId,
@@ -44,13 +45,14 @@ struct FoundNode {
 }
 
 /// A reply that can have been the one for the source of a running `rename`.
+#[derive(Clone, Serialize, Deserialize)]
 struct Source {
     entry: NodeEntry,
     node: INodeNo,
     sequence_number: u64,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 struct ForeignSources {
     /// Oldest first.
     sources: Vec<Source>,
@@ -59,6 +61,7 @@ struct ForeignSources {
 }
 
 /// The last lookups of a thread. The kernel can send each one twice.
+#[derive(Clone, Serialize, Deserialize)]
 struct ThreadLookups {
     last: (NodeEntry, Option<FoundNode>),
     /// The last one of another entry.
@@ -67,6 +70,7 @@ struct ThreadLookups {
     have_ended: bool,
 }
 
+#[derive(Clone, Serialize, Deserialize)]
 struct SecondaryNode {
     inode_id: InodeId,
     file_type: FileType,
@@ -76,8 +80,8 @@ struct SecondaryNode {
     origin: (INodeNo, u64),
 }
 
-#[derive(Default)]
-struct Tables {
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct NodeTables {
     sequence_number: u64,
     threads: FxHashMap<u32, ThreadLookups>,
     pruned_thread_count: usize,
@@ -109,13 +113,13 @@ impl Conflicts {
 }
 
 #[derive(Default)]
-pub struct KernelNodes(Mutex<Tables>);
+pub struct KernelNodes(Mutex<NodeTables>);
 
 pub fn is_secondary_node(node: INodeNo) -> bool {
     (FIRST_SECONDARY_NODE..FIRST_SECONDARY_NODE + (1 << 62)).contains(&node.0)
 }
 
-impl Tables {
+impl NodeTables {
     fn get_node(&self, inode_id: InodeId) -> INodeNo {
         self.directory_nodes.get(&inode_id).copied().unwrap_or(INodeNo(inode_id.0))
     }
@@ -201,6 +205,14 @@ impl Tables {
 }
 
 impl KernelNodes {
+    pub fn take_snapshot(&self) -> NodeTables {
+        self.0.lock().clone()
+    }
+
+    pub fn restore_snapshot(&self, tables: NodeTables) {
+        *self.0.lock() = tables;
+    }
+
     /// Returns the inode of the `node` of a request, and its type if that node is secondary.
     pub fn resolve_node(&self, node: INodeNo) -> (InodeId, Option<FileType>) {
         let Some(mut tables) = is_secondary_node(node).then(|| self.0.lock()) else { return (InodeId(node.0), None) };

@@ -12,6 +12,7 @@ use epochfs_client::metadata::{AclId, AclIds, Permissions};
 use fuser::{FileAttr, INodeNo, Request};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
 
 use crate::access_checks::SET_GROUP_ID_BIT;
 use crate::caller::Caller;
@@ -27,7 +28,7 @@ pub struct CheckedPermissions {
 }
 
 /// Whether the kernel has the permissions of the last reply.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 enum Adoption {
     Confirmed,
     /// It may have older ones, but no `GETATTR` of a user other than 0 has been answered since the change.
@@ -36,13 +37,15 @@ enum Adoption {
     Failed,
 }
 
-struct InodePermissions {
+#[derive(Clone, Serialize, Deserialize)]
+pub struct InodePermissions {
     /// The entry replies that the kernel has not forgotten.
     lookup_count: u64,
     /// Those of the last reply.
     permissions: Permissions,
     acl_ids: AclIds,
     /// The highest `st_ctime` of all replies.
+    #[serde(with = "crate::handover::encodings::signed_time")]
     change_time: SystemTime,
     /// Number of changes of `permissions`.
     change_count: u64,
@@ -95,8 +98,10 @@ impl InodePermissions {
     }
 }
 
+pub type PermissionTable = FxHashMap<INodeNo, InodePermissions>;
+
 /// Each `record_` method must be called before its reply is sent.
-pub struct KernelPermissions(Mutex<FxHashMap<INodeNo, InodePermissions>>);
+pub struct KernelPermissions(Mutex<PermissionTable>);
 
 impl Default for KernelPermissions {
     fn default() -> Self {
@@ -111,6 +116,14 @@ fn get_permissions(attributes: &FileAttr) -> Permissions {
 }
 
 impl KernelPermissions {
+    pub fn take_snapshot(&self) -> PermissionTable {
+        self.0.lock().clone()
+    }
+
+    pub fn restore_snapshot(&self, table: PermissionTable) {
+        *self.0.lock() = table;
+    }
+
     /// Records the reply to a lookup or a create.
     pub fn record_entry(&self, reply: &KernelAttributes) {
         let mut inodes = self.0.lock();

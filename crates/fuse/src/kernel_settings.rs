@@ -63,6 +63,15 @@ pub fn choose_request_limit(max_page_count: u64) -> io::Result<RequestLimit> {
     Ok(RequestLimit::new(page_count, rustix::param::page_size() as u64))
 }
 
+/// Returns whether the kernel of the `FUSE_INIT` message `request` has `FUSE_NOTIFY_RESEND`.
+pub fn supports_resend(request: &[u8]) -> bool {
+    /// The offset of `flags2` in `fuse_init_in`, which follows a `fuse_in_header` of 40 bytes.
+    const UPPER_FLAGS_OFFSET: usize = 40 + 16;
+    let upper_flags =
+        request.get(UPPER_FLAGS_OFFSET..).and_then(<[u8]>::first_chunk).map_or(0, |bytes| u32::from_ne_bytes(*bytes));
+    InitFlags::from_bits_retain(u64::from(upper_flags) << 32).contains(InitFlags::FUSE_HAS_RESEND)
+}
+
 pub fn configure_kernel(config: &mut KernelConfig) -> io::Result<()> {
     // With it, the pieces of an asynchronous write would arrive concurrently, and could not be joined.
     config.remove_capabilities(InitFlags::FUSE_ASYNC_DIO);

@@ -26,6 +26,10 @@ impl LinkCountBound {
         *bound = (*bound).max(Some((link_count, Instant::now())));
     }
 
+    pub fn get_bound(&self) -> Option<u32> {
+        self.0.lock().map(|(bound, _)| bound)
+    }
+
     fn exceeds_count(&self, link_count: u32) -> bool {
         self.0.lock().is_some_and(|(bound, _)| bound > link_count)
     }
@@ -69,6 +73,11 @@ impl Removals {
         completions.retain(|completion| completion.has_changed().is_ok());
         completions.push(receiver);
         Removal { _completion: sender, replies: self.replies.clone(), observed_replies: self.observed_replies.clone() }
+    }
+
+    /// Waits until the kernel has applied the removals that have their replies.
+    pub async fn wait_until_applied(&self) {
+        self.replies.wait_until_applied().await;
     }
 
     async fn wait_for_replies(&self) {

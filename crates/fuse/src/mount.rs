@@ -8,12 +8,14 @@ use std::sync::Arc;
 
 use epochfs_client::Client;
 use epochfs_runtime::{Task, spawn_owned};
+use fuser::Session;
 use tokio::sync::oneshot;
 
 use crate::aborted_connection::drop_pages_through_processes;
 use crate::commands::Locator;
-use crate::connection::Connection;
+use crate::connection::{Connection, Handshake};
 use crate::file_system::FileSystem;
+use crate::handover::{HandoverService, MountOrigin};
 use crate::io_uring::probe::run_probe;
 use crate::kernel_file::KernelCache;
 use crate::kernel_settings::{PREFERRED_PAGE_COUNT, choose_request_limit, is_supported_release};
@@ -53,6 +55,10 @@ pub struct MountOptions {
     pub source_name: String,
     /// The environment variable that names the job of a process.
     pub job_variable: String,
+    /// What a successor needs to start with the same settings. Without it, none can take over.
+    ///
+    /// When one does, this process exits.
+    pub origin: Option<MountOrigin>,
     /// A program and its arguments. It must pass two more arguments to [`crate::run_page_guard`]. Without it, mappings
     /// keep their pages while this process is stopped or cut off.
     pub page_guard_command: Vec<OsString>,
@@ -74,6 +80,7 @@ impl Default for MountOptions {
             use_loop_device: true,
             source_name: "epochfs".to_owned(),
             job_variable: "SLURM_JOB_ID".to_owned(),
+            origin: None,
             page_guard_command: vec!["true".into()],
         }
     }
@@ -111,6 +118,7 @@ pub struct Mount {
     state: Arc<MountState>,
     connection: Arc<Connection>,
     session_result: oneshot::Receiver<io::Result<()>>,
+    handover: Option<HandoverService>,
     _tasks: [Task; 3],
 }
 
@@ -135,16 +143,28 @@ impl Mount {
         let limit = choose_request_limit(options.max_page_count.into())
             .map_err(|error| MountError::Failed(mount_point.clone(), error))?;
         let refuse_mount = |error| MountError::Refused(mount_point.clone(), error);
-        let connection = Arc::new(Connection::attach(&absolute_path, options, limit).map_err(refuse_mount)?);
-        let session = connection
+        let connection = Connection::attach(&absolute_path, options, limit).map_err(refuse_mount)?;
+        let (session, handshake) = connection
             .open_session(FileSystem::new(state.clone(), limit, locator), options, limit)
             .map_err(refuse_mount)?;
-        let clone_device =
-            || session.as_fd().try_clone_to_owned().map_err(|error| MountError::Failed(mount_point.clone(), error));
-        state.notifier.set_connection(session.notifier(), clone_device()?);
-        (state.client.set_external_cache(Arc::new(KernelCache(Arc::downgrade(&state)))))
-            .map_err(|error| MountError::Failed(mount_point.clone(), error.into()))?;
-        state.poller.enable_polling(clone_device()?, options.busy_poll);
+        let mount = connect_state(&state, &session, options)
+            .and_then(|()| {
+                Self::run_session(mount_point.clone(), state.clone(), connection, (session, handshake), options)
+            })
+            .map_err(|error| MountError::Failed(mount_point, error))?;
+        run_probe(state);
+        Ok(mount)
+    }
+
+    /// Starts the watchdog, and the threads that serve `session`.
+    pub(crate) fn run_session(
+        mount_point: PathBuf,
+        state: Arc<MountState>,
+        connection: Connection,
+        (session, handshake): (Session<FileSystem>, Handshake),
+        options: &MountOptions,
+    ) -> io::Result<Self> {
+        let connection = Arc::new(connection);
         let tasks = [
             spawn_owned(state.clone().publish_deadlines()),
             spawn_owned(state.clone().record_open_files()),
@@ -159,25 +179,38 @@ impl Mount {
             tracing::warn!(%error, "cannot start the watchdog: if this process is killed, calls can hang until `umount -f`, \
                 and if it is evicted while stopped or cut off, mappings can return old data");
         });
+        let start_handover = |origin| {
+            let watchdog_group_id = watchdog.as_ref().ok().map(|watchdog| watchdog.group_id);
+            let device = session.as_fd().try_clone_to_owned()?;
+            HandoverService::start(state.clone(), device, (origin, handshake), watchdog_group_id)
+        };
+        let handover = options.origin.clone().map(start_handover).transpose().unwrap_or_else(|error| {
+            tracing::warn!(%error, "cannot listen for a successor, so `mount --replace` will be refused");
+            None
+        });
         let session_connection = connection.clone();
         let (result_sender, session_result) = oneshot::channel();
         let session_thread = std::thread::Builder::new().name("fuse-session".to_owned());
-        session_thread
-            .spawn(move || {
-                let _watchdog = watchdog;
-                let result = session.run();
-                result_sender.send(result.and(session_connection.abort())).ok();
-            })
-            .map_err(|error| MountError::Failed(mount_point.clone(), error))?;
-        run_probe(state.clone());
-        Ok(Self { mount_point, state, connection, session_result, _tasks: tasks })
+        session_thread.spawn(move || {
+            let _watchdog = watchdog;
+            let result = session.run();
+            result_sender.send(result.and(session_connection.abort())).ok();
+        })?;
+        Ok(Self { mount_point, state, connection, session_result, handover, _tasks: tasks })
     }
 
     /// Serves requests until someone unmounts the file system, or `shutdown` resolves, which detaches it even if it is
     /// in use. All returned writes have then been passed to the client: close it to save them.
     pub async fn serve_until(mut self, shutdown: impl Future<Output = ()>) -> Result<(), MountError> {
-        let result = tokio::select! {
-            result = &mut self.session_result => {
+        let session_result = tokio::select! {
+            result = &mut self.session_result => Some(result),
+            () = shutdown => None,
+        };
+        if let Some(handover) = self.handover.take() {
+            handover.stop().await;
+        }
+        let result = match session_result {
+            Some(result) => {
                 if let Some(device) = self.state.path_descriptors.get_device()
                     && self.state.kernel_files.list_files().iter().any(|file| file.has_pages())
                 {
@@ -185,12 +218,24 @@ impl Mount {
                 }
                 result.unwrap_or_else(|error| Err(io::Error::other(error)))
             }
-            () = shutdown => epochfs_runtime::run_blocking(move || self.connection.detach()).await,
+            None => epochfs_runtime::run_blocking(move || self.connection.detach()).await,
         };
         self.state.notifier.final_drop.set(()).ok();
         self.state.close_page_cache().await;
         result.map_err(|error| MountError::Failed(self.mount_point, error))
     }
+}
+
+/// Lets `state` reach the kernel through `session`, and the client reach `state`.
+pub(crate) fn connect_state(
+    state: &Arc<MountState>,
+    session: &Session<FileSystem>,
+    options: &MountOptions,
+) -> io::Result<()> {
+    state.notifier.set_connection(session.notifier(), session.as_fd().try_clone_to_owned()?);
+    state.client.set_external_cache(Arc::new(KernelCache(Arc::downgrade(state))))?;
+    state.poller.enable_polling(session.as_fd().try_clone_to_owned()?, options.busy_poll);
+    Ok(())
 }
 
 fn check_mount_point(mount_point: &Path) -> Result<(), MountError> {

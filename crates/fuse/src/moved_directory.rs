@@ -38,6 +38,12 @@ struct PendingMove {
 #[derive(Default)]
 pub struct PendingMoves(Mutex<Vec<Arc<PendingMove>>>);
 
+impl PendingMoves {
+    pub fn is_empty(&self) -> bool {
+        self.0.lock().iter().all(|pending| pending.time.elapsed() >= MOVE_TIMEOUT)
+    }
+}
+
 impl MountState {
     /// Call it before the reply that gives `thread_id` the directory `node` at `entry`, after one at `former_entry`.
     pub fn record_directory_move(&self, thread_id: u32, node: INodeNo, former_entry: NodeEntry, entry: NodeEntry) {

@@ -26,7 +26,7 @@ use self::page_dropper::{PageDropper, THREAD_TIMEOUT};
 use self::schedule::{DropSchedule, FenceSchedule};
 use self::size_fence::SizeFence;
 use self::table::TableReader;
-pub use self::table::{FenceConditions, GuardSlot, GuardTable};
+pub use self::table::{FenceConditions, GuardSlot, GuardTable, read_fence_id};
 
 /// Longest time between two reads, and between two updates, of the deadline.
 pub const DEADLINE_CHECK_INTERVAL: Duration = Duration::from_millis(250);

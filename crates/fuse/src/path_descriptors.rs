@@ -33,6 +33,17 @@ impl PathDescriptors {
         Ok(major << 20 | minor)
     }
 
+    pub fn get_mount_point(&self) -> &Path {
+        &self.mount_point
+    }
+
+    /// Opens the root directory without a request, unless the mount point was moved or covered.
+    pub fn open_root(&self) -> Option<OwnedFd> {
+        let root = open_path(&self.mount_point).ok()?;
+        let found = query_attributes(&root, AtFlags::STATX_DONT_SYNC).ok()?;
+        (self.get_device() == Some((found.stx_dev_major, found.stx_dev_minor))).then_some(root)
+    }
+
     pub fn get_device(&self) -> Option<(u32, u32)> {
         self.device.get().copied()
     }

@@ -38,6 +38,15 @@ pub struct RepeatedCalls {
 }
 
 impl RepeatedCalls {
+    /// Returns the arguments of [`Self::record_failure`].
+    pub fn take_snapshot(&self) -> Result<Vec<(u32, Option<SystemCall>)>, crate::handover::Obstacle> {
+        let Self { failures, pins } = self;
+        if !pins.lock().is_empty() {
+            return Err("a call that the kernel repeats has not ended".to_owned());
+        }
+        Ok(failures.lock().iter().map(|(thread_id, (call, _))| (*thread_id, *call)).collect())
+    }
+
     /// Records that a request for `call` of `thread_id` has failed with `ESTALE`.
     pub fn record_failure(&self, thread_id: u32, call: Option<SystemCall>) {
         let mut failures = self.failures.lock();

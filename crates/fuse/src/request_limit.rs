@@ -10,7 +10,7 @@ pub const MAX_SEGMENT_COUNT: u64 = 1024;
 /// A call of 4 MiB is shorter than this, so its request is known to be its last. A block-aligned call is split between blocks.
 const MAX_REQUEST_BYTES: u64 = 65 * BLOCK_SIZE_BYTES;
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, serde::Serialize, serde::Deserialize)]
 pub struct RequestLimit {
     pub page_count: u64,
     pub page_size_bytes: u64,

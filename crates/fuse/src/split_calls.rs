@@ -168,6 +168,22 @@ impl SplitCalls {
         Some(call)
     }
 
+    /// Returns whether a request at `position` may continue the unfinished call.
+    pub fn expects_request(&self, position: WritePosition) -> bool {
+        self.entry.lock().as_ref().is_some_and(|entry| entry.call.next_position == position)
+    }
+
+    /// Returns whether a call barrier would end the unfinished call.
+    pub fn needs_barrier(&self) -> bool {
+        self.entry.lock().as_ref().is_some_and(|entry| entry.call.call_index.is_none())
+    }
+
+    /// It can block in a read of `/proc`.
+    pub fn has_unfinished_call(&self) -> bool {
+        let call = self.entry.lock().as_ref().map(|entry| (entry.call.next_position.thread_id, entry.call.call_index));
+        call.is_some_and(|(thread_id, index)| index.is_none() || read_write_call_count(thread_id) == index)
+    }
+
     pub fn has_protection(&self) -> bool {
         self.entry.lock().as_ref().is_some_and(|entry| matches!(entry.call.block, BlockState::Protected(_)))
     }

@@ -40,8 +40,8 @@ pub struct SplitReads {
 }
 
 /// The version of a block in which a request of an unknown call has ended.
-#[derive(Clone, Copy, PartialEq, Eq)]
-struct SplitBlock {
+#[derive(Clone, Copy, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub struct SplitBlock {
     thread_id: u32,
     /// The file offset of the next request.
     offset: u64,
@@ -52,6 +52,7 @@ struct SplitBlock {
     remaining_hash: u64,
     follows_full_request: bool,
     was_refused: bool,
+    #[serde(skip, default = "Instant::now")]
     reply_time: Instant,
 }
 
@@ -71,6 +72,21 @@ struct UnfinishedRead {
 }
 
 impl SplitReads {
+    /// Returns whether a request of `thread_id` at `offset` may continue an inspected call.
+    pub fn expects_request(&self, thread_id: u32, offset: u64) -> bool {
+        self.calls_by_thread_id.lock().get(&thread_id).is_some_and(|read| read.offset == offset)
+    }
+
+    pub fn has_unfinished_call(&self) -> bool {
+        self.calls_by_thread_id.lock().keys().any(|thread_id| crate::caller::is_thread_alive(*thread_id))
+    }
+
+    /// Returns the state of the unknown calls, whose end no request shows.
+    pub fn list_split_blocks(&self) -> Vec<SplitBlock> {
+        let Self { split_blocks, calls_by_thread_id: _, full_requests: _ } = self;
+        split_blocks.lock().iter().copied().collect()
+    }
+
     /// Returns the blocks that a request of `thread_id` at `offset` may continue, and removes those of its ended calls.
     fn list_blocks(&self, thread_id: u32, offset: u64) -> Vec<SplitBlock> {
         let may_be_other_thread = |block: &SplitBlock| {
@@ -110,7 +126,7 @@ impl SplitReads {
         requests.push_back((thread_id, end_offset));
     }
 
-    fn record_block(&self, block: SplitBlock) {
+    pub fn record_block(&self, block: SplitBlock) {
         let mut blocks = self.split_blocks.lock();
         if blocks.len() == MAX_SPLIT_BLOCK_COUNT {
             let index = blocks.iter().take(MAX_SPLIT_BLOCK_COUNT / 2).position(|block| !block.follows_full_request);

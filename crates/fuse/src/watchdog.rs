@@ -24,6 +24,8 @@ const CONTROL_DIRECTORY: &str = "/sys/fs/fuse/connections";
 
 /// A shell that waits for the end of its standard input. Dropping this value aborts the connection too.
 pub struct Watchdog {
+    /// The process group of the shell and the page guard. `SIGKILL` ends both without an abort.
+    pub group_id: u32,
     _stop_sender: mpsc::Sender<()>,
 }
 
@@ -40,14 +42,14 @@ impl Watchdog {
             match start_shell(connection_id, guard_command, guard_descriptors) {
                 Err(error) => drop(result_sender.send(Err(error))),
                 Ok(mut shell) => {
-                    result_sender.send(Ok(())).ok();
+                    result_sender.send(Ok(shell.id())).ok();
                     stop_receiver.recv().ok();
                     // It closes the standard input first.
                     shell.wait().ok();
                 }
             }
         })?;
-        result_receiver.recv().map_err(io::Error::other)?.map(|()| Self { _stop_sender: stop_sender })
+        result_receiver.recv().map_err(io::Error::other)?.map(|group_id| Self { group_id, _stop_sender: stop_sender })
     }
 }
 

@@ -3,6 +3,7 @@
 //! Each event only updates the state. The steps in the submodules then run until none can proceed.
 
 mod changes;
+mod idle_state;
 mod lease;
 mod page_reads;
 mod replies;
@@ -15,6 +16,7 @@ use epochfs_instrumentation::{Safeguard, is_safeguard_enabled};
 use rangemap::RangeSet;
 
 use self::changes::{Change, Stage};
+pub use self::idle_state::IdleState;
 use self::lease::HeldLease;
 use self::page_reads::PageRead;
 use self::replies::Waiter;

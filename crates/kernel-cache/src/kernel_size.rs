@@ -136,6 +136,27 @@ impl KernelSize {
         }
     }
 
+    pub fn from_idle_sizes(sizes: RangeInclusive<u64>, history: Vec<RangeInclusive<u64>>) -> Self {
+        Self { max_size: *sizes.end(), history: SizeHistory::from_ranges(history), ..Self::new(*sizes.start()) }
+    }
+
+    /// Returns the sizes that the kernel can have once the unconfirmed callers have run, unless a call is changing them.
+    pub fn find_idle_sizes(&self) -> Option<RangeInclusive<u64>> {
+        let sizes = self.get_expected_sizes();
+        let max_size = if self.is_fenced() { crate::FENCE_SIZE_BYTES } else { 0 }.max(*sizes.start()).max(*sizes.end());
+        (self.raise.is_none() && self.lowering.is_none() && !self.is_fence_required())
+            .then_some(*sizes.start()..=max_size)
+    }
+
+    pub fn list_unconfirmed_callers(&self) -> Vec<Option<CallerId>> {
+        let callers = [
+            self.write.as_ref().map(|write| write.caller),
+            self.punch.as_ref().map(|punch| punch.caller),
+            self.reply.as_ref().map(|reply| reply.caller),
+        ];
+        callers.into_iter().flatten().collect()
+    }
+
     pub fn get_min_size(&self) -> u64 {
         self.min_size
     }

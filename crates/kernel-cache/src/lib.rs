@@ -24,5 +24,5 @@ mod outbox;
 mod page_drop;
 mod size_history;
 
-pub use inode_cache::{InodeCache, KernelProperties};
+pub use inode_cache::{IdleState, InodeCache, KernelProperties};
 pub use messages::*;

@@ -14,6 +14,14 @@ impl SizeHistory {
         Self(vec![size..=size])
     }
 
+    pub fn from_ranges(ranges: Vec<RangeInclusive<u64>>) -> Self {
+        Self(ranges)
+    }
+
+    pub fn list_ranges(&self) -> Vec<RangeInclusive<u64>> {
+        self.0.clone()
+    }
+
     pub fn contains(&self, size: u64) -> bool {
         self.0.iter().any(|range| range.contains(&size))
     }

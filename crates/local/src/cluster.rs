@@ -344,6 +344,7 @@ impl LocalCluster {
             command.arg("mount").arg(&directory).args(["--foreground", "--name", &node.name]);
             command.args(["--metrics-address", &node.metrics_address.to_string()]);
             command.arg("--config").arg(self.get_client_config_path());
+            command.arg("--process-record").arg(self.get_record_path(&node.name));
         } else {
             command.args(["serve", &node.role.to_string()]).arg("--config").arg(self.get_config_path(&node.name));
         }

@@ -46,8 +46,8 @@ pub struct NodeProcess {
 }
 
 impl NodeProcess {
-    /// Records the identity of `pid`, which is a child that has not been reaped, at `record_path`.
-    pub(crate) fn write_record(pid: u32, record_path: &Path) -> Result<()> {
+    /// Records the identity of `pid`, which is this process or a child that has not been reaped, at `record_path`.
+    pub fn write_record(pid: u32, record_path: &Path) -> Result<()> {
         write_json_atomically(record_path, &ProcessIdentity::read(pid as i32, record_path)?)
     }
 

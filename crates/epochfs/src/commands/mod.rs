@@ -17,6 +17,7 @@ mod member;
 mod migration;
 mod mount;
 pub mod mount_helper;
+mod mount_replacement;
 mod planned_stops;
 mod policy;
 mod remove_tree;

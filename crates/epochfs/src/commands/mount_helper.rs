@@ -118,6 +118,15 @@ pub fn is_invoked_as_helper() -> bool {
     Path::new(&program).file_name().is_some_and(|name| name.to_string_lossy().starts_with("mount."))
 }
 
+/// Returns the command line of `epochfs` that is equivalent to this process's.
+pub fn list_effective_arguments() -> Result<Vec<OsString>> {
+    if is_invoked_as_helper() {
+        HelperArguments::parse().translate_arguments()
+    } else {
+        Ok(std::env::args_os().collect())
+    }
+}
+
 pub fn run_helper() -> Result<()> {
     let helper_arguments = HelperArguments::parse();
     let crate::Arguments { global, command } = crate::Arguments::parse_from(helper_arguments.translate_arguments()?);

@@ -88,6 +88,10 @@ impl FileSystem {
                     encode_result(state.check_checkpoint(caller, inode_id, expected_file_count).await)
                 }
                 Query::GetPolicy => encode_result(state.client.get_policy(inode_id).await),
+                Query::GetHandoverAddress => match state.handover_address.get() {
+                    Some(name) => Ok(name.as_str().into()),
+                    None => Err("the mount accepts no successor; its log says why".to_owned()),
+                },
                 Query::Locate(stripes) => match state.client.get_attributes(inode_id).await {
                     Ok(attributes) => locator(attributes, stripes).await,
                     Err(error) => Err(error.to_string()),

@@ -25,7 +25,7 @@ pub const PROBE_CONTENTS: &[u8] = b"p";
 pub const PROBE_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// For which descriptors an operation leaves its offset unchanged.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, serde::Serialize, serde::Deserialize)]
 pub struct OffsetDefects {
     pub with_direct_flag: bool,
     pub without_direct_flag: bool,

@@ -78,6 +78,10 @@ pub struct Repetitions {
 }
 
 impl Repetitions {
+    pub fn is_empty(&self) -> bool {
+        self.ranges_by_thread_id.is_empty() && self.short_operations.is_empty()
+    }
+
     /// Returns whether `request` may be a repetition, which the caller must then fail.
     pub fn take_repetition(&mut self, request: TrackedRequest, now: Instant) -> bool {
         let operations = &mut self.short_operations;

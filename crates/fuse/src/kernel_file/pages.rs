@@ -15,6 +15,7 @@ use super::{KernelFile, Ticket};
 use crate::convert_error;
 use crate::mount_state::MountState;
 use crate::open_file::OpenFile;
+use crate::request_gate::WorkClass;
 
 /// Held reads count against the kernel's limit of background requests, which the writes of a recall need too. Beyond this
 /// number, a read of several pages fails, and the kernel reads the one that it needs without that limit.
@@ -49,6 +50,12 @@ impl KernelFile {
         let id = ticket.id.take().expect("the change is running");
         self.send_event(Event::ChangeApplied { id, end_offset, is_delivered: !is_call_withdrawn() });
         Ok(end_offset)
+    }
+
+    /// Writes and drops all pages, and releases their lease.
+    pub(super) async fn release_lease(self: Arc<Self>) {
+        self.send_event(Event::LeaseRecalled);
+        self.submit_request(Request::LeaseEnd, 0).finish().await.ok();
     }
 
     /// Returns whether the kernel can have dirty pages.
@@ -126,11 +133,10 @@ impl MountState {
     /// Writes and drops all pages, and fails later reads of pages.
     pub async fn close_page_cache(&self) {
         self.kernel_files.refuses_page_reads.store(true, Ordering::SeqCst);
-        let release_lease = async |file: Arc<KernelFile>| {
-            file.send_event(Event::LeaseRecalled);
-            file.submit_request(Request::LeaseEnd, 0).finish().await.ok();
-        };
-        join_all(self.kernel_files.list_files().into_iter().filter(|file| file.has_pages()).map(release_lease)).await;
+        join_all(
+            self.kernel_files.list_files().into_iter().filter(|file| file.has_pages()).map(KernelFile::release_lease),
+        )
+        .await;
     }
 }
 
@@ -172,6 +178,7 @@ impl ExternalCache for KernelCache {
     fn invalidate_file(&self, inode_id: InodeId, _: u64) -> BoxFuture<'_, ()> {
         Box::pin(async move {
             let Some(state) = self.0.upgrade() else { return };
+            let _permit = state.gate.enter(WorkClass::KernelUpdate).await;
             if let Some(file) = state.files.find_active_file(inode_id) {
                 file.get_inode().kernel_file.update_size().await;
                 state.wait_for_started_appends(&file).await;
@@ -182,6 +189,7 @@ impl ExternalCache for KernelCache {
     fn discard_file(&self, inode_id: InodeId) -> BoxFuture<'_, ()> {
         Box::pin(async move {
             if let Some(state) = self.0.upgrade() {
+                let _permit = state.gate.enter(WorkClass::KernelUpdate).await;
                 state.fence_evicted_files(inode_id).await;
             }
         })

@@ -63,7 +63,7 @@ impl Ticket {
             self.file.apply_event(state, Event::TruncationApplied(id));
         }
         self.receiver = receiver;
-        epochfs_runtime::start_detached_task(async move {
+        self.file.gate.clone().continue_request(async move {
             let file = self.file.clone();
             file.send_planned_reply(self.finish().await, reply, send);
         });
@@ -124,7 +124,7 @@ impl KernelFile {
         reply: KernelAttributes,
         send: impl FnOnce(KernelAttributes) + Send + 'static,
     ) {
-        epochfs_runtime::start_detached_task(async move {
+        self.gate.clone().continue_request(async move {
             self.send_planned_reply(ticket.finish_or_expire(timeout).await, reply, send);
         });
     }

@@ -13,7 +13,7 @@ use crate::page_guard::{FenceConditions, GuardSlot, GuardTable};
 pub(super) struct FenceState {
     /// It exists from the first open for reading until the last close, with the conditions that the table has.
     slot: Option<(GuardSlot, FenceConditions)>,
-    appender_id: Option<u32>,
+    pub(super) appender_id: Option<u32>,
     is_answering_seek: bool,
     /// The guard's last fence that this inode has taken into account.
     fence_id: u64,

@@ -17,16 +17,16 @@ use crate::mount_state::MountState;
 /// From this protocol version on (Linux 6.18), a page is known to stay under writeback until its `WRITE` has its reply.
 const SYNCHRONOUS_WRITEBACK_VERSION: Version = Version(7, 45);
 
-#[derive(Default)]
-struct Entry {
+#[derive(Clone, Default)]
+pub(super) struct Entry {
     /// The entry replies that the kernel has not forgotten, also those of inodes that an eviction has replaced.
-    lookup_count: u64,
-    file: Option<Arc<KernelFile>>,
+    pub lookup_count: u64,
+    pub file: Option<Arc<KernelFile>>,
 }
 
 pub struct KernelFiles {
-    entries: Mutex<FxHashMap<InodeId, Entry>>,
-    has_late_page_writes: AtomicBool,
+    pub(super) entries: Mutex<FxHashMap<InodeId, Entry>>,
+    pub(super) has_late_page_writes: AtomicBool,
     pub(super) runtime: Handle,
     pub(super) own_threads: OwnThreads,
     pub(super) page_read_count: AtomicUsize,

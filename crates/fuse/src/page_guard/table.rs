@@ -195,6 +195,12 @@ fn write_fields(file: &File, index: u64, field_index: u64, values: &[u64]) -> io
     file.write_all_at(&data, index * SLOT_BYTES + field_index * 8).map(|()| fence(Ordering::SeqCst))
 }
 
+/// Returns the first result of [`GuardTable::get_fence_status`] for another process's table.
+pub fn read_fence_id(table: &File) -> io::Result<u64> {
+    let mut bytes = [0; 8];
+    table.read_exact_at(&mut bytes, FENCED_DEADLINE_FIELD * 8).map(|()| u64::from_ne_bytes(bytes))
+}
+
 /// What the guard has read from the table.
 pub struct TableContents {
     pub status: CacheStatus,

@@ -5,7 +5,7 @@ use fuser::Errno;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
-use crate::caller::is_thread_alive;
+use crate::caller::{is_thread_alive, read_write_call_count};
 
 /// The entries of ended threads are removed at each power of two from this count on.
 const MIN_PRUNED_THREAD_COUNT: usize = 64;
@@ -26,6 +26,23 @@ pub enum LastRequest {
 pub struct ThreadHistory(Mutex<FxHashMap<u32, (u64, LastRequest)>>);
 
 impl ThreadHistory {
+    /// Returns whether a request of `thread_id` at `offset` is the successor of its last one.
+    pub fn expects_request(&self, thread_id: u32, offset: u64) -> bool {
+        self.0.lock().get(&thread_id).is_some_and(|(next_offset, _)| *next_offset == offset)
+    }
+
+    /// Returns whether any request can have a successor. It can block in reads of `/proc`.
+    pub fn has_unfinished_call(&self) -> bool {
+        let threads = Vec::from_iter(self.0.lock().iter().map(|(thread_id, (_, request))| match request {
+            LastRequest::Filling { call_index, .. } => (*thread_id, Some(*call_index)),
+            LastRequest::Failed(_) => (*thread_id, None),
+        }));
+        threads.into_iter().any(|(thread_id, call_index)| match call_index {
+            Some(_) => read_write_call_count(thread_id) == call_index,
+            None => thread_id == 0 || is_thread_alive(thread_id),
+        })
+    }
+
     /// Forgets the last request of `thread_id`, and returns it if a request at `offset` is its successor.
     pub fn take_request(&self, thread_id: u32, offset: u64) -> Option<LastRequest> {
         let (next_offset, request) = self.0.lock().remove(&thread_id)?;

@@ -81,6 +81,7 @@ impl Leader {
             operation,
             Operation::ReleaseLease { .. }
                 | Operation::DemandLease { .. }
+                | Operation::CopyLocks { .. }
                 | Operation::Allocate(_)
                 | Operation::Deallocate { .. }
                 | Operation::RemoveTree { .. }

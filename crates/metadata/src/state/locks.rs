@@ -183,6 +183,21 @@ impl State {
         Ok(LockStatus::Queued)
     }
 
+    pub(super) fn copy_locks(
+        &mut self,
+        inode_id: InodeId,
+        session_id: SessionId,
+        source_id: SessionId,
+    ) -> StateResult<()> {
+        // The locks of an evicted session are about to be released.
+        require(self.check_session(source_id).is_ok(), MetadataError::BadHandle)?;
+        let locks = self.get_holder(inode_id, source_id)?.locks.clone();
+        let is_unlocked = self.get_holder(inode_id, session_id)?.locks.is_empty();
+        require(is_unlocked, MetadataError::Invalid(format!("session {session_id} already has locks on {inode_id}")))?;
+        self.update_locks(inode_id, session_id, |holder| holder.locks = locks);
+        Ok(())
+    }
+
     pub(super) fn cancel_lock(
         &mut self,
         inode_id: InodeId,

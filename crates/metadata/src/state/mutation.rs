@@ -204,6 +204,7 @@ impl State {
             Operation::SetLock { inode_id, lock, is_blocking } => {
                 self.set_lock(caller, inode_id, lock, is_blocking).map(Outcome::Lock)
             }
+            Operation::CopyLocks { inode_id, source_id } => finish(self.copy_locks(inode_id, session_id, source_id)),
             Operation::AcquireRemovalLease(inode_id) => finish(self.acquire_removal_lease(inode_id, session_id)),
             Operation::CommitRemovals(removals) => finish(self.commit_removals(&removals, session_id)),
             Operation::ReturnRemovalLease(inode_id) => {

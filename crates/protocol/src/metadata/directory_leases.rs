@@ -140,6 +140,7 @@ impl Operation {
             | Self::BeginCheckpointCheck(_)
             | Self::PassCheckpointCheck { .. }
             | Self::CancelLock { .. }
+            | Self::CopyLocks { .. }
             | Self::AcquireRetentionLease(_)
             | Self::ReturnRetentionLease(_)
             | Self::AcquireRemovalLease(_)

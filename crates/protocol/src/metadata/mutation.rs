@@ -334,6 +334,15 @@ pub enum Operation {
         /// Of the committed checkpoints in that directory which `user` may remove, this many stay.
         keep_count: Option<std::num::NonZeroU32>,
     },
+    /// Gives the session a copy of another one's locks on a file that both have open. It needs feature version 4.
+    ///
+    /// The copies conflict with their originals, so the clients change no lock until they have closed one of the sessions.
+    CopyLocks {
+        /// The file.
+        inode_id: InodeId,
+        /// The session that has the locks. If it has ended, the request fails with `BadHandle`.
+        source_id: SessionId,
+    },
 }
 
 /// The result of an [`Operation`].

@@ -152,3 +152,25 @@ fn two_whole_file_upgrades_do_not_deadlock_and_ignore_range_locks() {
     set_lock(&mut fixture, second, build_whole_file_lock(Unlocked), false).unwrap();
     assert_ne!(fixture.state.get_lock_status(first.inode_id, first.session_id, request_id), LockStatus::Queued);
 }
+
+#[test]
+fn copied_lock_lasts_until_both_sessions_have_released_it() {
+    for closed_index in [0, 1] {
+        let mut fixture = Fixture::new();
+        let [first, second, waiter] = open_handles(&mut fixture);
+        let (inode_id, lock) = (first.inode_id, build_lock(Exclusive, 0, 9));
+        set_lock(&mut fixture, first, lock, false).unwrap();
+        let request_id = queue_lock(&mut fixture, waiter, lock);
+        let copy = Operation::CopyLocks { inode_id, source_id: first.session_id };
+        assert_eq!(fixture.mutate(second.session_id, copy), Ok(Outcome::Done));
+
+        let [closed, remaining] = [closed_index, 1 - closed_index].map(|index| [first, second][index]);
+        let close = CloseSession { session_id: closed.session_id, has_unsaved_writes: false };
+        fixture.state.close_session(&close).unwrap();
+        assert_eq!(fixture.state.get_lock_status(inode_id, waiter.session_id, request_id), LockStatus::Queued);
+        let late_copy = Operation::CopyLocks { inode_id, source_id: closed.session_id };
+        assert_eq!(fixture.mutate(waiter.session_id, late_copy), Err(MetadataError::BadHandle));
+        set_lock(&mut fixture, remaining, build_lock(Unlocked, 0, 9), false).unwrap();
+        assert_ne!(fixture.state.get_lock_status(inode_id, waiter.session_id, request_id), LockStatus::Queued);
+    }
+}
