@@ -95,6 +95,7 @@ describes the present, and [known issues](../docs/known-issues.md) lists the bug
 - [Transport: TLS for control traffic, raw payloads for file data](design/transport.md)
 - [The cost of trims, shrinks and size queries](design/trim-cost.md)
 - [Small and full servers](design/unequal-servers.md)
+- [Coding in a pool that fills](design/unreserved-coding.md)
 - [The cost of one write call](design/write-call-cost.md)
 - [Keeping the blocks of one write call whole](design/write-calls.md)
 - [Write path: where a checkpoint's processor time goes](design/write-path.md)

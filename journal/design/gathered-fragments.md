@@ -45,3 +45,43 @@ time with and without it.
   The larger window was not kept: on a disk of 40 MB/s, each journal write would wait 400 ms behind it.
 - A sixth of the servers' time in that checkpoint is the first touch of their receive buffers, which a running server has behind it.
 - Fewer requests per byte need larger extents or a commit of several stripes. Neither was built.
+
+## Larger batches, measured again
+
+Nothing of this section is in the product. The commit "Add switches for the store's batches, a null disk and a put generator" has the
+prototype, and the next one removes it. All cores were busy with other work, and the disk was shared with it.
+
+The profile of a verified checkpoint of 12 servers on one ext4 disk, with 512 KiB puts:
+
+| Part of the servers' CPU time | As it is | With all switches |
+|---|---|---|
+| Copy from the socket, AES-GCM and CRC | 14% | 21% |
+| Other TCP work | 13% | 20% |
+| Writes and syncs | 11% | 5% |
+| Wake-ups: futex, epoll and the scheduler | 25% | 20% |
+| Other user code, with the allocator. No function has more than 1.2% | 34% | 30% |
+
+| The same checkpoint, 2 GiB; alternating runs | MiB/s to the disk | CPU s per received GiB | Context switches per put |
+|---|---|---|---|
+| As it is | 2,721; 2,626; 2,100 | 1.49; 1.63; 2.04 | 10 |
+| Puts may queue for 80 ms instead of 20 | 2,601; 2,314; 1,698 | 1.61; 1.39; 1.80 | 8 |
+| A put window of at least 16 MiB | 2,730; 2,113 | 1.49; 1.58 | 7.6 |
+| All switches: 32 MiB, writes of 4 MiB, 10 ms between syncs and between journal writes, and the two below | 2,784; 2,764 | 1.31; 1.32 | 5.5 |
+| Another series, two checkpoints of one cluster: as it is | 2,345; 2,505 | 1.82; 1.60 | 10.5 |
+| A put window of at least 16 MiB | 2,849; 3,035 | 1.31; 1.24 | 7.3 |
+| 10 ms between journal writes | 2,449; 2,327 | 1.62; 1.59 | 9.8 |
+| The free space is read every 100 ms, and a journal sync wakes no unsynced put | 2,788; 2,562 | 1.64; 1.55 | 9 |
+
+| One server on 4 cores with a null disk; puts without commits, unverified; three alternating runs | Puts per second | CPU s/GiB |
+|---|---|---|
+| 512 KiB | 10,092; 10,507; 8,139 | 0.62; 0.65; 0.80 |
+| 128 KiB | 11,346; 27,436; 21,530 | 1.81; 0.94; 1.10 |
+| 128 KiB, with 2 ms between syncs and between journal writes, 4 ms between short writes, and the last row above | 23,128; 23,643; 25,939 | 0.88; 0.93; 0.82 |
+
+- A window that follows the disk would allow 20 ms plus three sync latencies, at most 80 ms. On this disk that is the row with 80 ms. It
+  gained no rate, and raised the sync latency from 8 ms to over 20 ms. The floor of 16 MiB gained 20% in one series and nothing in the other.
+- The bytes cost about 0.25 CPU s/GiB. The rest is per request: about 80 µs for a put of 128 KiB even with large batches, where
+  0.6 CPU s/GiB would allow 45. It is spread over the connection's task, the handler's task, three waits and the reply, so batches in the
+  store cannot reach the goal. That needs fewer requests: several fragments in one put, or longer extents.
+- Pauses between syncs removed the slow mode with 128 KiB in these three runs. They are the most promising switch, if small writes are exempt.
+- The share of the disk's limit is unknown. `fio` with 12 direct writers reached only 930 to 1,530 MiB/s in the same series.

@@ -31,20 +31,45 @@ holds its space on all members. The fraction therefore only decides which writes
 - Age converts only while a quarter is available. Otherwise old checkpoints would take the space of the next one.
 - `df` could have shown the disks' bytes. Its available space would then shrink without a write, as data ages.
 - The repair reserve costs 19% of 12 servers and 2.7% of 300, also for replicated data.
+- A requested conversion counts the servers that are down, so a restart cannot refuse it.
+
+## Servers that are fuller than the mean
+
+The first version gave `ENOSPC` at 90%: with 350 stripes on 12 servers, the fullest is about 15% above the mean, and reached its reserve.
+Two losses need only the sum of the reserves, apart from the fragments for which a server is the only spare.
+
+| Option | Result |
+|---|---|
+| Every server may use its reserve while the pool has space | Not built. Between two heartbeats, all servers could use it |
+| Each reserve is one pool-wide part of the server's current free space | Not built. That part is stale in a pool that fills quickly, so writes overshoot |
+| The leader assigns loans whose sum is 0 (chosen) | No write between two heartbeats changes the sum. No server borrows while all have a tenth available |
+
+## Failures on the way
+
+- With loans, the pool still gave `ENOSPC` at 90%. A quarter of `df` was 415 MiB of uncommitted fragments, from mounts that had not
+  learned that coding was off. Only the wait for conversions had released such fragments. A holder now keeps no stale put while coding is
+  off, and a full one offers all fragments in an inventory.
+- Writes first waited 5 s for that inventory from their own shortage. Consecutive writes to several servers added those waits up. The
+  wait now starts when the server becomes full.
+- After `ENOSPC` with three copies, 1 to 5 of 240 groups stayed degraded in 3 of 3 seeds. A group that one member had refused needed a
+  server with a margin, and the margin included the reserve. A repair may now use it, on each server that has not refused the group.
+- A moved fragment reserved a twelfth of its extent's copies, which is too little when many servers drain. It now reserves its bytes.
+- A changed schedule exposed an older bug: a hole punch got `ENOSPC` from a primary whose file system another program had just filled.
 
 ## Figures
 
-12 servers with 512 MiB and 20 MiB/s each, filled with replicated data, and a checkpoint of 64 MiB through two mounts. One run each.
+12 servers with 512 MiB and 20 MiB/s each, filled with replicated data, and a verified checkpoint of 64 MiB through two mounts, with 4 MiB
+stripes. One run each. The last column is a debug build on a loaded machine, so compare within a column.
 
-| Used in `df` | Before, 1 MiB stripes | Now, 1 MiB stripes | Before, 4 MiB stripes | Now, 4 MiB stripes |
-|---|---|---|---|---|
-| 30% | 0.36 s; 1.25 bytes per byte | 0.40 s; 1.25 | 0.41 s; 1.26 | 0.41 s; 1.27 |
-| 80% | 0.96 s; 3.00 | 0.35 s; 1.25 | 1.24 s; 3.00 | 0.41 s; 1.26 |
-| 90% | 0.93 s; 3.00 | `ENOSPC` | `ENOSPC` | `ENOSPC` |
-| Size in `df` | 1,920 MiB | 1,561 MiB | 1,920 MiB | 1,561 MiB |
+| Used in `df` | Reserved copies | Repair reserve | With loans and the inventory |
+|---|---|---|---|
+| 30% | 0.41 s; 1.26 bytes per byte | 0.41 s; 1.27 | 0.58 s; 1.27 |
+| 80% | 1.24 s; 3.00 | 0.41 s; 1.26 | 0.50 s; 1.26 |
+| 90% | `ENOSPC` | `ENOSPC` | 0.51 s; 1.25 |
+| 94% | | | 0.48 s; 1.25 |
+| Size in `df` | 1,920 MiB | 1,561 MiB | 1,561 MiB |
 
 ## Still open
 
-The goal at 90% is missed. At 80%, the fullest server was already 6 to 10 points above the mean, because the pool has few stripes, so
-it probably reaches its repair reserve first. The reserve is needed only on average: a write could take a part of it on one server while
-the pool has available space. That is not built.
+- After a repair, writes must leave a new reserve. Two failures thus stop the writes of 12 servers from about 83% in `df`, until a server is added.
+- The reserve has 2% for uneven repairs. With three groups on each server, whole groups did not fit.
