@@ -29,7 +29,6 @@ impl DirectoryOpener {
         let disk = Arc::new(open_data_directory(path, self.role, self.cluster_id)?);
         Ok(match self.bytes_per_second {
             Some(bytes_per_second) => Arc::new(ThrottledDisk::new(disk, bytes_per_second)),
-            None if std::env::var_os("EPOCHFS_NULL_DEVICE").is_some() => Arc::new(crate::null_disk::NullDisk(disk)),
             None => disk,
         })
     }

@@ -8,8 +8,6 @@ mod network_settings;
 mod output;
 mod page_guard;
 mod process;
-mod put_load;
-mod null_disk;
 mod progress;
 
 use std::process::ExitCode;
@@ -31,7 +29,6 @@ struct Arguments {
 }
 
 fn main() -> ExitCode {
-    if std::env::args().next().unwrap().ends_with("put-load") { put_load::main(); }
     let mut config_option = epochfs_admin::ConfigOption::default();
     let result = if page_guard::is_invoked_as_guard() {
         page_guard::run_guard()

@@ -44,7 +44,3 @@ pub use task::{
 };
 pub use throttled_disk::ThrottledDisk;
 pub use unavailable_disk::UnavailableDisk;
-
-/// Experiment.
-#[macro_export]
-macro_rules! knob { ($name:literal, $default:expr) => {{ static V: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var($name).map_or($default, |v| v.parse().unwrap())); *V }}; }

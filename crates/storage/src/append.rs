@@ -316,6 +316,6 @@ async fn send_durable_notices(peer: Arc<Peer>, versions: Vec<(GroupIndex, Versio
     if peer.control.call(&request, CALL_TIMEOUT).await.is_err() {
         let _ = peer.control.call(&request, CALL_TIMEOUT).await;
     }
-    sleep(Duration::from_millis(epochfs_runtime::knob!("X_NOTICE", DURABLE_NOTICE_DELAY.as_millis() as u64))).await;
+    sleep(DURABLE_NOTICE_DELAY).await;
     Vec::new()
 }

@@ -57,7 +57,7 @@ impl Holder {
             space: space.clone(),
             inventories: inventories.clone(),
             read_budget,
-            put_window: Window::new(MIN_CONCURRENT_WRITES.max(epochfs_runtime::knob!("X_WIN", MIN_PUTS_PER_DIRECTORY as u64) as usize * directory_count), sync_latency),
+            put_window: Window::new(MIN_CONCURRENT_WRITES.max(MIN_PUTS_PER_DIRECTORY * directory_count), sync_latency),
         })
     }
 
@@ -175,7 +175,7 @@ impl Holder {
             return Err(Refusal::HolderFull);
         }
         let fragment = store.write_fragment(checksums, payload).await.map_err(convert_store_error)?;
-        permit.finish(Duration::from_millis(epochfs_runtime::knob!("X_DELAY", MAX_PUT_QUEUE_DELAY.as_millis() as u64)));
+        permit.finish(MAX_PUT_QUEUE_DELAY);
         store.commit_fragment(key, fragment).await.map_err(convert_store_error)?;
         self.inventories.check_new_fragment(&key);
         Ok(())

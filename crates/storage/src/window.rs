@@ -124,7 +124,7 @@ impl Window {
 
     fn try_acquire_permit(&self, bytes: u64, waiter: Option<&Waiter>) -> Option<WindowPermit> {
         let state = &mut *self.state.lock();
-        let is_full = state.operations.len() >= self.min_operation_count && state.used_bytes as f64 >= state.size_bytes.max((epochfs_runtime::knob!("X_FLOOR", 0) << 20) as f64);
+        let is_full = state.operations.len() >= self.min_operation_count && state.used_bytes as f64 >= state.size_bytes;
         if is_full || state.queue.get_next_key() != waiter.map(|waiter| waiter.key) {
             return None;
         }

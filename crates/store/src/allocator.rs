@@ -10,7 +10,7 @@ use bytes::Bytes;
 use epochfs_types::MAX_EXTENT_BYTES;
 
 pub(crate) use self::directories::count_lanes_per_directory;
-use crate::gathering::{backlog, is_gathering_lane};
+use crate::gathering::{GATHERING_BACKLOG_BYTES, is_gathering_lane};
 use crate::lane::Lane;
 use crate::options::Geometry;
 use crate::segment::{IoMode, Segment, SegmentFiles, SegmentId};
@@ -522,7 +522,7 @@ impl Allocator {
         let lane_count = self.geometry.writer_count;
         let first_index = (directory_index * LANE_KINDS.len() + kind_index) * lane_count;
         let is_gathering = is_gathering_lane(&self.geometry, &self.lanes[first_index]);
-        let backlog_bytes = if is_gathering { backlog() } else { LANE_BACKLOG_BYTES };
+        let backlog_bytes = if is_gathering { GATHERING_BACKLOG_BYTES } else { LANE_BACKLOG_BYTES };
         (first_index..first_index + lane_count)
             .min_by_key(|&index| self.lanes[index].queued_bytes / backlog_bytes)
             .expect("writer_count is at least 1")

@@ -82,7 +82,6 @@ impl<M: GroupMetadata> Store<M> {
                 return Err(StoreError::Full);
             }
             state.last_fragment_position += 1;
-            state.fragment_time = Some(Instant::now());
             let position = state.last_fragment_position;
             let (location, lane_index) = state.allocate_location(position, payload, checksums, PayloadClass::Fragment);
             (Fragment::new(location), position, lane_index)
@@ -95,7 +94,7 @@ impl<M: GroupMetadata> Store<M> {
             _ = receiver.wait_for(|synced_position| *synced_position >= position) => Ok(WrittenFragment(fragment)),
             // The writer then uses another holder, as it does for a full one.
             () = directory.wait_for_condition(|condition| !condition.state.is_writable()) => Err(StoreError::Full),
-            error = self.run_until_failed(), if epochfs_runtime::knob!("X_NOWAKE", 0) == 0 => Err(error),
+            error = self.run_until_failed() => Err(error),
         }
     }
 

@@ -11,9 +11,9 @@ use crate::log::{Log, Stream};
 use crate::options::Geometry;
 
 /// A lane with this many bytes is written at once.
-pub(crate) fn gathered_bytes() -> u64 { epochfs_runtime::knob!("X_WR", 2) << 20 }
+const GATHERED_BYTES: u64 = 2 << 20;
 /// Fragments go to the first lane whose backlog is below this: one write that runs, and one that is gathered.
-pub(crate) fn backlog() -> u64 { gathered_bytes() * epochfs_runtime::knob!("X_BACKLOG", 2) }
+pub(crate) const GATHERING_BACKLOG_BYTES: u64 = 2 * GATHERED_BYTES;
 /// Shortest time between the starts of two shorter writes of a lane.
 const MIN_WRITE_INTERVAL: Duration = Duration::from_millis(2);
 /// Longest wait for a running sync, which never ends if its directory fails.
@@ -27,7 +27,7 @@ pub(crate) fn is_gathering_lane(geometry: &Geometry, lane: &Lane) -> bool {
 /// Returns whether a writer should continue without [`wait_for_payloads`].
 pub(crate) fn has_full_batch(log: &Log, lane_index: usize) -> bool {
     let lane = &log.state.lock().allocator.lanes[lane_index];
-    !is_gathering_lane(&log.geometry, lane) || lane.queued_bytes >= gathered_bytes()
+    !is_gathering_lane(&log.geometry, lane) || lane.queued_bytes >= GATHERED_BYTES
 }
 
 /// Waits until a lane whose last write started at `write_time` should be written.
@@ -46,7 +46,7 @@ pub(crate) async fn wait_for_payloads(log: &Log, lane_index: usize, write_time: 
             let stream = allocator.lanes[lane_index].stream;
             (allocator.get_directory_index(lane_index), allocator.sync_positions[stream.to_index()])
         };
-        if let Some(end_time) = write_time.map(|time| time + Duration::from_millis(epochfs_runtime::knob!("X_WINT", MIN_WRITE_INTERVAL.as_millis() as u64))).filter(|time| *time > Instant::now()) {
+        if let Some(end_time) = write_time.map(|time| time + MIN_WRITE_INTERVAL).filter(|time| *time > Instant::now()) {
             sleep_until(end_time).await;
         }
         let mut synced_position = log.get_signals(directory_index).synced_fragment_position.subscribe();

@@ -77,7 +77,6 @@ pub(crate) struct LogState {
     pub records: VecDeque<Vec<u8>>,
     /// The last position of any [`Stream::Fragments`]. They share one counter.
     pub last_fragment_position: u64,
-    pub fragment_time: Option<tokio::time::Instant>,
     /// While it is set, no sync of [`Stream::Records`] passes it. See [`Log::share_sync`].
     held_position: Option<u64>,
     /// By [`Stream`].
@@ -183,7 +182,6 @@ impl Log {
             last_position: synced_position,
             records: VecDeque::new(),
             last_fragment_position: 0,
-            fragment_time: None,
             held_position: None,
             dirty_segments: Vec::new(),
             directory_statistics: Vec::new(),

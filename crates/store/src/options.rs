@@ -120,7 +120,7 @@ impl Geometry {
             capacity_bytes: options.capacity_bytes,
             segment_bytes,
             journal_bytes: options.journal_bytes.unwrap_or(default_journal_bytes),
-            pool_bytes: (!options.keep_free_segments && epochfs_runtime::knob!("X_KEEP", 0) == 0).then_some((usable_bytes / 32).min(GIB)),
+            pool_bytes: (!options.keep_free_segments).then_some((usable_bytes / 32).min(GIB)),
             compaction_reserve_bytes,
             reserve_bytes: compaction_reserve_bytes + overrun_bytes,
             sector_bytes: if has_sectors { SECTOR_BYTES as u64 } else { 1 },

@@ -110,7 +110,7 @@ fn write_batch(log: &Log, lane_index: usize) -> Result<bool, StoreError> {
     let unwritten_payloads = segment.unwritten_payloads.lock();
     drop(state);
     let offset = unwritten_payloads[0].0;
-    let is_in_batch = |(payload_offset, _): &&(u32, Bytes)| ((payload_offset - offset) as usize) < TARGET_WRITE_BYTES.max(crate::gathering::gathered_bytes() as usize);
+    let is_in_batch = |(payload_offset, _): &&(u32, Bytes)| ((payload_offset - offset) as usize) < TARGET_WRITE_BYTES;
     let batch = unwritten_payloads.iter().take(MAX_BUFFER_COUNT).take_while(is_in_batch);
     let payloads: Vec<Bytes> = batch.map(|(_, payload)| payload.clone()).collect();
     drop(unwritten_payloads);
@@ -159,15 +159,8 @@ pub(crate) async fn sync_payloads(
     stream: Stream,
     synced_position: watch::Sender<u64>,
 ) -> Result<Infallible, StoreError> {
-    let mut sync_time = Instant::now();
     loop {
-        let interval = Duration::from_millis(if stream == Stream::Records { epochfs_runtime::knob!("X_JOURNAL", 0) } else { epochfs_runtime::knob!("X_SYNC", 0) });
         log.get_sync_signal(stream).notified().await;
-        if !interval.is_zero() {
-            let is_busy = log.state.lock().fragment_time.is_some_and(|time| time.elapsed() < Duration::from_millis(50));
-            if is_busy && sync_time + interval > Instant::now() { tokio::time::sleep_until(sync_time + interval).await; }
-            else if is_busy && stream == Stream::Records && epochfs_runtime::knob!("X_YIELD", 0) > 0 { tokio::task::yield_now().await; }
-        }
         let (written_position, failure_count, dirty_segments) = {
             let mut state = log.state.lock();
             let written_position = state.get_written_position(stream);
@@ -180,7 +173,6 @@ pub(crate) async fn sync_payloads(
             if written_position == *synced_position.borrow() || is_blocked {
                 continue;
             }
-            sync_time = Instant::now();
             state.allocator.sync_positions[stream.to_index()] = written_position;
             (written_position, state.failure_count, std::mem::take(&mut state.dirty_segments[stream.to_index()]))
         };
@@ -240,8 +232,6 @@ pub(crate) async fn refresh_free_space(log: Arc<Log>) -> Result<Infallible, Stor
     loop {
         log.space_signal.notified().await;
         log.refresh_free_space().await?;
-        let pause = epochfs_runtime::knob!("X_SPACE", 0);
-        if pause > 0 { tokio::time::sleep(Duration::from_millis(pause)).await; }
     }
 }
 
