@@ -106,5 +106,7 @@ fn get_metadata_errno(error: &MetadataError) -> i32 {
         MetadataError::Deadlock => libc::EDEADLK,
         MetadataError::TooManyLocks => libc::ENOLCK,
         MetadataError::OpenForWriting => libc::ETXTBSY,
+        MetadataError::QuotaExceeded => libc::EDQUOT,
+        MetadataError::CrossesQuota => libc::EXDEV,
     }
 }

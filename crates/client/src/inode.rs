@@ -16,6 +16,7 @@ mod lease_queue;
 mod lease_requests;
 mod locks;
 mod losses;
+mod quota;
 mod range_recovery;
 mod ranges;
 mod read;
@@ -85,6 +86,7 @@ pub(crate) struct Inode {
     announcement_mutex: tokio::sync::Mutex<()>,
     shared_handles: shared_handles::SharedHandles,
     locks: LockState,
+    quota: quota::KnownQuota,
     /// Whether the last cached read found a coded extent, so that descriptors are worth caching.
     was_last_read_coded: Arc<AtomicBool>,
     state: Mutex<State>,
@@ -163,6 +165,7 @@ impl Inode {
             announcement_mutex: Default::default(),
             shared_handles: Default::default(),
             locks: LockState::default(),
+            quota: Default::default(),
             was_last_read_coded: Arc::default(),
             state: Mutex::new(state),
         }

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use epochfs_client::CheckpointResult;
 use epochfs_client::metadata::{
-    Attributes, CommittedCheckpoint, InodeId, MAX_EXTENDED_ATTRIBUTE_BYTES, Name, Policy, ProtectedEntry,
+    Attributes, CommittedCheckpoint, InodeId, MAX_EXTENDED_ATTRIBUTE_BYTES, Name, Policy, ProtectedEntry, QuotaChanges,
 };
 use futures::future::BoxFuture;
 use rustix::fs::XattrFlags;
@@ -38,6 +38,11 @@ pub enum Query {
     CheckCheckpoint {
         /// The number of regular files that it must have.
         expected_file_count: Option<u64>,
+    },
+    /// Returns the `QuotaReport`, or `None`.
+    GetQuota {
+        /// The user of the report. Only root may name another than the caller.
+        user_id: u32,
     },
 }
 
@@ -91,6 +96,8 @@ pub enum Command {
         /// Number of committed checkpoints that stay, with this one. With `None`, all do.
         keep_count: Option<NonZeroU32>,
     },
+    /// Changes the quota of the directory. Only root may.
+    SetQuota(QuotaChanges),
 }
 
 /// Finds the servers of a regular file. It needs the whole map, which the client library does not have.

@@ -247,6 +247,10 @@ pub enum Safeguard {
     LostWriteRecord,
     /// Requests cannot change a committed checkpoint.
     CheckpointSeal,
+    /// The credits of uncommitted writes count against the limits of a quota.
+    HeldQuotaCredit,
+    /// The servers withhold the unused part of a tree's reservation.
+    TreeReservation,
     /// A client stops using its read leases on directories when they expire.
     DirectoryLeaseExpiry,
     /// A new metadata leader changes no directory until its predecessor's read leases have expired.

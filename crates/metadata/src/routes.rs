@@ -238,6 +238,12 @@ impl Routes<'_> {
         self.add_method("is_immutable", |leader, request: IsImmutable| async move {
             leader.query_state(|state| Ok(state.get_committed_attributes(request.inode_id)?.is_immutable)).await
         });
+        self.add_method("get_quota", |leader, request: GetQuota| async move {
+            leader.query_state(|state| state.get_quota(request)).await
+        });
+        self.add_method("list_quotas", |leader, _: ListQuotas| async move {
+            leader.query_state(|state| state.list_quotas()).await
+        });
         self.add_method("get_policy", |leader, request: GetPolicy| async move {
             leader.query_state(|state| state.get_policy(request.inode_id)).await
         });

@@ -70,6 +70,8 @@ pub const SAFEGUARDS: &[Safeguard] = &[
     Safeguard::CheckCancellation,
     Safeguard::LostWriteRecord,
     Safeguard::CheckpointSeal,
+    Safeguard::HeldQuotaCredit,
+    Safeguard::TreeReservation,
     Safeguard::DirectoryLeaseExpiry,
     Safeguard::LeaderGracePeriod,
     Safeguard::MutationPin,

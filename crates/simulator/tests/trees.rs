@@ -38,3 +38,13 @@ fn checkpoint_of_an_evicted_writer_is_detected() {
 fn write_to_a_committed_checkpoint_is_detected() {
     require_failure(Safeguard::CheckpointSeal, CHECKPOINT_SCENARIO, "partial checkpoint");
 }
+
+#[test]
+fn overshoot_of_uncommitted_writes_is_detected() {
+    require_failure(Safeguard::HeldQuotaCredit, "quota_during_crashes", "quota overshoot");
+}
+
+#[test]
+fn use_of_a_reservation_by_others_is_detected() {
+    require_failure(Safeguard::TreeReservation, "reserved_tree_in_a_full_pool", "in a reserved tree has failed");
+}

@@ -28,6 +28,7 @@ fn build_attributes(inode_id: InodeId, file_type: FileType, size: u64) -> Attrib
         acl_ids: Default::default(),
         allocation: Default::default(),
         is_immutable: false,
+        quota_id: None,
     }
 }
 

@@ -16,6 +16,7 @@ use super::Inode;
 use super::seek::MAX_CONCURRENT_REQUEST_COUNT;
 use crate::Error;
 use crate::call_token::run_until_withdrawn;
+use crate::session::retry_while_credits_are_held;
 
 /// Beyond this number of ranges, only their span is kept.
 const MAX_TRACKED_RANGE_COUNT: usize = 1024;
@@ -104,7 +105,8 @@ impl Inode {
             let stored_ranges = run_until_withdrawn(self.list_stored_ranges(range.clone())).await?;
             self.state.lock().size.has_allocated = true;
             let request = Allocate { inode_id: self.id, range, stored_ranges, data_id, grant: None };
-            self.session.send_mutation(Operation::Allocate(Box::new(request))).await?;
+            let operation = Operation::Allocate(Box::new(request));
+            retry_while_credits_are_held(|| self.session.send_mutation(operation.clone())).await?;
         }
         Ok(true)
     }

@@ -226,6 +226,7 @@ mod tests {
             acl_ids: Default::default(),
             allocation: Default::default(),
             is_immutable: false,
+            quota_id: None,
         }
     }
 

@@ -235,6 +235,7 @@ impl Session {
                 }
                 self.call_metadata(&ReportSize { query_id, uncommitted: None }).await
             }
+            Notification::RecallQuotaCredits => self.release_quota_credits().await,
             Notification::QueryWaits { period, query_id } => self.report_waits(period, query_id).await,
             // `apply_directory_recalls` has handled it.
             Notification::RecallDirectory { .. } => Ok(()),

@@ -58,6 +58,7 @@ fn is_withdrawable(operation: &Operation) -> bool {
             | RemoveTree { .. }
             | SetPolicy { .. }
             | SetImmutable { .. }
+            | SetQuota { .. }
             | CommitCheckpoint { .. }
             | Rename { .. }
             | SetExtendedAttribute { .. }

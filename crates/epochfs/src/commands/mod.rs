@@ -20,6 +20,7 @@ pub mod mount_helper;
 mod mount_replacement;
 mod planned_stops;
 mod policy;
+mod quota;
 mod remove_tree;
 mod serve;
 mod server;
@@ -60,6 +61,9 @@ pub enum Command {
     /// Set and show the policies that directories pass on to everything below them
     #[command(subcommand)]
     Policy(policy::PolicyCommand),
+    /// Limit the bytes and files of a tree or of a user in it, reserve space for it, and show its usage
+    #[command(subcommand)]
+    Quota(quota::QuotaCommand),
     /// Show whether the data is safe, what is moving, and what needs attention
     Status(status::StatusArguments),
     /// Show the operations and bytes per second of each job, user or mount
@@ -120,6 +124,7 @@ impl Command {
             Self::Serve(arguments) => serve::run_node(global, arguments),
             Self::Mount(arguments) => mount::run_mount(global, arguments),
             Self::Checkpoint(command) => command.run(global),
+            Self::Quota(command) => command.run(global),
             Self::RemoveTree(arguments) => remove_tree::remove_tree(global, arguments),
             Self::Policy(command) => command.run(global),
             Self::Demo(arguments) => run_tool(demo::run_demo(global, arguments)),

@@ -62,8 +62,11 @@ impl MountState {
                 let commit = self.client.commit_checked_checkpoint(user, entry, directory_id, keep_count);
                 self.change_entries(&[(inode_id, LATEST_LINK_NAME)], commit).await
             }
-            Command::SetPolicy(_) if caller.user_id != Some(0) => Err(MetadataError::NotPermitted.into()),
+            Command::SetPolicy(_) | Command::SetQuota(_) if caller.user_id != Some(0) => {
+                Err(MetadataError::NotPermitted.into())
+            }
             Command::SetPolicy(changes) => self.client.set_policy(inode_id, changes).await,
+            Command::SetQuota(changes) => self.client.set_quota(inode_id, changes).await,
         }
     }
 }
@@ -79,7 +82,7 @@ impl FileSystem {
         reply: ReplyXattr,
     ) {
         let Ok(query) = serde_json::from_slice(query) else { return reply.error(Errno::EOPNOTSUPP) };
-        let (caller, inode_id, locator) =
+        let (caller, inode_id, locator): (Caller, _, _) =
             (request.into(), InodeId(self.state.resolve_node(node).0), self.locator.clone());
         let operation = async move |state: Arc<MountState>| {
             Ok(match query {
@@ -87,6 +90,10 @@ impl FileSystem {
                 Query::CheckCheckpoint { expected_file_count } => {
                     encode_result(state.check_checkpoint(caller, inode_id, expected_file_count).await)
                 }
+                Query::GetQuota { user_id } if ![Some(0), Some(user_id)].contains(&caller.user_id) => {
+                    Err("only root may see the usage of another user".to_owned())
+                }
+                Query::GetQuota { user_id } => encode_result(state.client.get_quota(inode_id, user_id).await),
                 Query::GetPolicy => encode_result(state.client.get_policy(inode_id).await),
                 Query::GetHandoverAddress => match state.handover_address.get() {
                     Some(name) => Ok(name.as_str().into()),

@@ -90,7 +90,7 @@ impl Grant {
 
     pub fn describe_space(&self) -> SpaceGrant {
         let (data_id, bytes) = (self.plan.layout.data_id, self.plan.sum_unwritten_bytes());
-        SpaceGrant { data_id, bytes, group_count: self.group_count }
+        SpaceGrant { data_id, bytes, group_count: self.group_count, is_reserved: self.plan.is_reserved }
     }
 }
 
@@ -231,13 +231,16 @@ impl Leader {
         let grants = self.allocations.grants.lock();
         let grant_bytes = (grants.count > 0).then(|| grants.group_bytes.clone());
         drop(grants);
-        let state_bytes = self.read_state(|state| Ok(state.get_unwritten_group_bytes().map(<[u64]>::to_vec)))?;
+        let spread_evenly = |bytes: u64| vec![bytes.div_ceil(map.routes.len().max(1) as u64); map.routes.len()];
+        let (state_bytes, tree_bytes) = self.read_state(|state| {
+            Ok((state.get_unwritten_group_bytes().map(<[u64]>::to_vec), state.sum_withheld_bytes().map(spread_evenly)))
+        })?;
         let sum_lists = |lists: &[&Option<Vec<u64>>]| {
             let lists = lists.iter().flat_map(|list| list.as_ref());
             sum_by_server(map, lists.flat_map(|list| list.iter().copied().enumerate()))
         };
-        let has_allocations = grant_bytes.is_some() || state_bytes.is_some();
-        Ok((has_allocations.then(|| sum_lists(&[&grant_bytes, &state_bytes])), sum_lists(&[&grant_bytes])))
+        let has_allocations = grant_bytes.is_some() || state_bytes.is_some() || tree_bytes.is_some();
+        Ok((has_allocations.then(|| sum_lists(&[&grant_bytes, &state_bytes, &tree_bytes])), sum_lists(&[&grant_bytes])))
     }
 
     /// Returns the requests for this round. The others overlap a grant, and wait for its end.
@@ -247,7 +250,9 @@ impl Leader {
             match self.read_state(|state| Ok(split_failure(state.plan_allocation(&request))?))? {
                 Err(error) => drop(sender.send(Err(error))),
                 Ok(plan) => match Grant::try_new(&self.allocations, plan, map.routes.len() as u32) {
-                    Some(grant) if grant.describe_space().bytes == 0 => drop(sender.send(Ok(Some(grant)))),
+                    Some(grant) if grant.describe_space().bytes == 0 || grant.plan.is_reserved => {
+                        drop(sender.send(Ok(Some(grant))))
+                    }
                     Some(grant) => candidates.push((grant, request, sender)),
                     None => self.allocations.requests.lock().push((request, sender)),
                 },
@@ -305,7 +310,12 @@ impl Leader {
         let mut allocations = Vec::new();
         for ranges in request.ranges.chunks(CHECKED_RANGE_COUNT) {
             let find_all = |state: &crate::state::State| {
-                ranges.iter().map(|(data_id, range)| state.find_allocation(*data_id, range)).collect()
+                let find_range =
+                    |(data_id, range): &(DataId, Range<u64>)| match state.find_allocation(*data_id, range)? {
+                        None => state.find_reserved_range(*data_id),
+                        allocation => Ok(allocation),
+                    };
+                ranges.iter().map(find_range).collect()
             };
             allocations.extend(self.read_state::<Vec<_>>(find_all)?);
             tokio::task::yield_now().await;

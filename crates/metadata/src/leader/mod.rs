@@ -24,6 +24,7 @@ mod mutation_batches;
 mod notifier;
 mod policies;
 mod proposer;
+mod quotas;
 mod ranges;
 mod reclamation;
 mod repairs;
@@ -180,6 +181,7 @@ impl Leader {
             self.transfer_leadership_if_isolated(),
             self.run_batched_truncations(),
             self.run_tree_removals(),
+            self.run_quota_recounts(),
             self.sweep_claimed_files()
         )
         .map(drop)

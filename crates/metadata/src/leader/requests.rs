@@ -40,6 +40,9 @@ impl Leader {
                 let message = format!("the operation needs a feature version above {}", self.get_feature_version());
                 return Err(MetadataError::Invalid(message).into());
             }
+            Operation::SetQuota { directory_id, ref changes, ref mut has_space } => {
+                (*has_space, grant) = self.request_reservation(directory_id, changes.reserved_bytes).await?;
+            }
             Operation::Allocate(ref mut allocation) => {
                 grant = self.request_grant(Allocate::clone(allocation)).await?;
                 // A refusal goes through the log too, because an earlier attempt may have taken effect.
@@ -87,6 +90,9 @@ impl Leader {
                 | Operation::RemoveTree { .. }
                 | Operation::SetPolicy { .. }
                 | Operation::SetImmutable { .. }
+                | Operation::SetQuota { .. }
+                | Operation::AcquireQuotaCredit(_)
+                | Operation::ReleaseQuotaCredits
                 | Operation::BeginCheckpointCheck(_)
                 | Operation::PassCheckpointCheck { .. }
                 | Operation::CommitCheckpoint { .. }
@@ -137,9 +143,12 @@ impl Leader {
                     result => result.map(Outcome::Attributes),
                 }
             }
-            Outcome::Done | Outcome::Lock(_) | Outcome::Lease(_) | Outcome::ReservedIds(_) | Outcome::Unlinked(_) => {
-                Ok(outcome)
-            }
+            Outcome::Done
+            | Outcome::Lock(_)
+            | Outcome::Lease(_)
+            | Outcome::ReservedIds(_)
+            | Outcome::Unlinked(_)
+            | Outcome::Credit(_) => Ok(outcome),
         }
     }
 

@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use super::inode::FileData;
 use super::keys::RowKind;
+use super::quotas::plan_reservation;
 use super::{State, StateResult, require};
 
 /// From this number of a file's pieces on, a write in the interior of a piece releases no space.
@@ -45,6 +46,8 @@ pub struct AllocationTotals {
 pub struct AllocationPlan {
     pub layout: Layout,
     pub pieces: Vec<Piece>,
+    /// Whether the reservation of the file's tree has that space.
+    pub is_reserved: bool,
 }
 
 impl AllocationPlan {
@@ -162,7 +165,11 @@ impl State {
 
     /// Returns the pieces for the offsets of `request` that are not allocated yet.
     pub fn plan_allocation(&self, request: &Allocate) -> StateResult<AllocationPlan> {
-        let (layout, range) = (self.get_inode(request.inode_id)?.get_data()?.contents.layout, &request.range);
+        let (inode, range) = (self.get_inode(request.inode_id)?, &request.range);
+        if inode.is_directory() {
+            return Ok(plan_reservation(request));
+        }
+        let layout = inode.get_data()?.contents.layout;
         let mut gaps = RangeSet::from_iter([range.clone()]);
         self.list_pieces(layout.data_id, range)?.iter().for_each(|piece| gaps.remove(piece.start..piece.end));
         let stored_ranges = request.stored_ranges.iter().filter(|_| request.data_id == layout.data_id).cloned();
@@ -178,7 +185,8 @@ impl State {
             let holes = stored_ranges.gaps(&gap);
             pieces.extend(holes.map(|Range { start, end }| Piece { start, end, is_written: false }));
         }
-        Ok(AllocationPlan { layout, pieces })
+        let plan = AllocationPlan { layout, pieces, is_reserved: false };
+        Ok(AllocationPlan { is_reserved: self.fits_reservation(&inode, plan.sum_unwritten_bytes()), ..plan })
     }
 
     pub(super) fn allocate_range(&mut self, session_id: SessionId, request: &Allocate) -> StateResult<()> {
@@ -188,9 +196,12 @@ impl State {
         if plan.pieces.is_empty() {
             return Ok(());
         }
+        self.check_allocation_quota(session_id, inode_id, plan.sum_unwritten_bytes())?;
         let grant = request.grant.filter(|_| !self.is_full).ok_or(MetadataError::NoSpace)?;
         require(
-            grant.data_id == plan.layout.data_id && plan.sum_unwritten_bytes() <= grant.bytes,
+            grant.data_id == plan.layout.data_id
+                && plan.sum_unwritten_bytes() <= grant.bytes
+                && (plan.is_reserved || !grant.is_reserved),
             MetadataError::Pending,
         )?;
         if self.header.allocations.piece_count == 0 {

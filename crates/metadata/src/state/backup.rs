@@ -13,6 +13,7 @@ use super::directory::Entry;
 use super::inode::{Body, Inode};
 use super::keys::{HEADER_KEY, RowKind, get_extended_attributes_key, get_replacement_data_key};
 use super::policies::DataOwner;
+use super::quotas::{DirectoryQuota, load_directory_quota};
 use super::{Header, NameHash, SessionPhase, State, StateResult};
 use crate::rows::{Key, Rows};
 
@@ -48,6 +49,8 @@ enum Record {
         /// The unfinished removal of the tree whose root this is. It continues after a restore.
         #[serde(with = "epochfs_types::since_v4")]
         detached_tree: Option<Box<DetachedTree>>,
+        #[serde(with = "epochfs_types::since_v4")]
+        quota: Option<Box<DirectoryQuota>>,
     },
     Bucket {
         directory_id: InodeId,
@@ -179,7 +182,8 @@ impl BackupReader {
         };
         let extended_attributes = load_extended_attributes(self.get_rows()?, inode_id, &inode)?;
         let detached_tree = load_detached_tree(self.get_rows()?, inode_id, &inode)?.map(Box::new);
-        Ok(Some(Record::Inode { inode_id, inode: Box::new(inode), extended_attributes, detached_tree }))
+        let quota = load_directory_quota(self.get_rows()?, inode_id, &inode)?.map(Box::new);
+        Ok(Some(Record::Inode { inode_id, inode: Box::new(inode), extended_attributes, detached_tree, quota }))
     }
 }
 
@@ -274,7 +278,7 @@ impl State {
         match content {
             Content::Start { name_hash, last_id } => self.start_restore(name_hash, last_id)?,
             Content::Records(records) => records.into_iter().for_each(|record| self.restore_record(record)),
-            Content::End => {}
+            Content::End => self.finish_quota_restore(),
         }
         self.header.restore = Some(Restore { backup_id, next_index });
         Ok(())
@@ -305,7 +309,8 @@ impl State {
             Record::Bucket { directory_id, hash, entries } => {
                 return self.rows.put(RowKind::Bucket.get_key(directory_id.0, hash), &entries);
             }
-            Record::Inode { inode_id, inode, extended_attributes, detached_tree } => {
+            Record::Inode { inode_id, inode, extended_attributes, detached_tree, quota } => {
+                quota.into_iter().for_each(|quota| self.restore_quota(inode_id, *quota));
                 detached_tree.into_iter().for_each(|tree| self.put_detached_tree(inode_id, Some(*tree)));
                 (inode_id, inode, extended_attributes)
             }
@@ -325,6 +330,6 @@ impl State {
         }
         self.header.inode_count += u64::from(inode_id != InodeId::ROOT);
         self.restore_protection(inode_id, &inode);
-        self.put_inode(inode_id, &inode);
+        self.put_new_inode(inode_id, &inode);
     }
 }

@@ -153,7 +153,8 @@ impl State {
                 (InodeId(self.allocate_id()), Inode::new(Body::SymbolicLink(name), permissions, self.now));
             self.record_first_name(&mut link, parent_id);
             self.header.inode_count += 1;
-            self.put_inode(link_id, &link);
+            link.quota_id = self.get_entry_quota(parent_id, &location.0);
+            self.put_new_inode(link_id, &link);
             (link_id, link)
         });
         let (old_target, new_target) =

@@ -100,6 +100,8 @@ pub enum Change {
     },
     /// Returns the entries that the sweep has left to the namespace.
     ReattachTree(InodeId),
+    /// Assigns the next entries of the trees that have got a quota, or have moved.
+    CountQuotas,
 }
 
 /// The leader's options that affect the results of changes.
@@ -150,6 +152,8 @@ pub enum Topic {
     Repairs,
     /// A session has ended and must be reported to the map service.
     EndedSessions,
+    /// The entries of a directory must be assigned to its quota.
+    QuotaRecounts,
 }
 
 /// A consequence of a [`Change`] for the leader. A new leader derives the outstanding ones from the state.

@@ -202,7 +202,7 @@ impl State {
             if split_failure(bucket.check_vacant())?.is_ok() {
                 record_coverage("tree: reattached");
                 root.body = Body::Directory { parent_id, name: entry.name.clone() };
-                self.put_inode(root_id, &root);
+                self.put_reattached_tree(root_id, &mut root, parent_id)?;
                 self.change_entry(parent_id, (parent, bucket), None, Some((root_id, &root)));
                 break;
             }

@@ -45,7 +45,9 @@ impl State {
 
     /// Returns the recalls that have not been answered.
     pub fn list_recalls(&self) -> Vec<(SessionId, Notification)> {
-        self.open_files.iter().flat_map(|(inode_id, file)| file.list_recalls(*inode_id, Summary::default())).collect()
+        let recalls =
+            self.open_files.iter().flat_map(|(inode_id, file)| file.list_recalls(*inode_id, Summary::default()));
+        recalls.chain(self.iter_credit_recalls()).collect()
     }
 
     /// Returns each file and session that has a `Range` handle.

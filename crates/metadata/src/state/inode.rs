@@ -38,6 +38,9 @@ pub struct Inode {
     /// Only the root of a committed checkpoint has one.
     #[serde(with = "epochfs_types::since_v4")]
     pub seal: Option<Box<Seal>>,
+    /// The directory whose quota counts this inode. Only [`State::assign_quota`] changes it.
+    #[serde(with = "epochfs_types::since_v4")]
+    pub quota_id: Option<InodeId>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -103,6 +106,7 @@ impl Inode {
             policy: Policy::default(),
             is_immutable: false,
             seal: None,
+            quota_id: None,
         }
     }
 
@@ -168,7 +172,17 @@ impl State {
         Ok(self.rows.get(get_inode_key(inode_id))?)
     }
 
+    /// Replaces an inode, and counts the difference in its quota.
     pub(super) fn put_inode(&mut self, inode_id: InodeId, inode: &Inode) {
+        if inode.quota_id.is_some() {
+            self.uncharge_stored_inode(inode_id);
+        }
+        self.put_new_inode(inode_id, inode);
+    }
+
+    /// Like [`Self::put_inode`], for an inode that no quota counts yet.
+    pub(super) fn put_new_inode(&mut self, inode_id: InodeId, inode: &Inode) {
+        self.charge_inode(inode);
         if inode.is_directory() {
             self.changed_directories.remove(&inode_id);
         } else if inode.link_count == 0 {
@@ -208,6 +222,7 @@ impl State {
             minimum_write_timestamp: open_file.map_or(inode.change_time, |file| file.status.minimum_write_timestamp),
             contents: data.map(|data| data.contents),
             has_writers: open_file.is_some_and(|file| file.summary.has_writer),
+            quota_id: inode.quota_id,
             acl_ids: inode.acls.get_ids(),
             allocation: data.map(|data| data.allocation).unwrap_or_default(),
             // After an error of the disk, false is the safe value. A sealed file has no writer.

@@ -50,6 +50,14 @@ pub enum RowKind {
     CheckpointCheck = 30,
     /// Directory, `Seal::sequence`: the `InodeId` of a committed checkpoint in it.
     Checkpoint = 31,
+    /// Directory, 0: `Quota`.
+    Quota = 32,
+    /// Directory with a quota, user: the `Usage` of that account.
+    QuotaUsage = 33,
+    /// Session, 0: `SessionCredits`.
+    QuotaCredits = 34,
+    /// Directory, 0: the cookie after which its entries may have another quota.
+    QuotaRecount = 35,
 }
 
 impl RowKind {

@@ -28,6 +28,7 @@ mod permissions;
 mod policies;
 mod prefetch;
 mod queries;
+mod quotas;
 mod removal_leases;
 mod rename;
 mod repairs;
@@ -165,6 +166,7 @@ pub struct State {
     retention: retention_leases::Retention,
     detached: detached_trees::DetachedTrees,
     tree_marks: immutability::MarkCache,
+    quotas: quotas::Quotas,
     checkpoint_checks: checkpoint_checks::CheckpointChecks,
     recent_checkpoints: checkpoints::RecentCheckpoints,
     deletion_tail: deletion::DeletionTail,
@@ -185,6 +187,7 @@ impl State {
         state.load_removal_leases()?;
         state.load_detached_trees()?;
         state.load_checkpoint_checks()?;
+        state.load_quotas()?;
         Ok(state)
     }
 
@@ -198,6 +201,7 @@ impl State {
                 results.push(split_failure(self.apply_change(change))?);
             }
         }
+        self.finish_quota_changes()?;
         self.store_changed_directories();
         self.rows.put(HEADER_KEY, &self.header);
         Ok(results)
@@ -269,6 +273,7 @@ impl State {
             Change::FillAllocation(stored) => self.apply_stored_ranges(*stored)?,
             Change::SweepTree { root_id, step_count } => self.sweep_tree(root_id, step_count)?,
             Change::ReattachTree(root_id) => self.reattach_tree(root_id)?,
+            Change::CountQuotas => self.continue_recounts(),
             Change::RetireDataIds => self.header.last_retired_id = self.header.last_id,
             Change::CommitEndOffset { inode_id, end_offset } => self.commit_end_offset(inode_id, end_offset)?,
             Change::SetUsedSize { inode_id, contents, used_size } => self.set_used_size(inode_id, contents, used_size),

@@ -75,6 +75,7 @@ pub fn check_request_limits(request: &Mutate) -> Result<usize, MetadataError> {
         }
         Operation::RemoveExtendedAttribute { name, .. } => check_name(name)?,
         Operation::Allocate(request) => check_ranges(&request.range, &request.stored_ranges)?,
+        Operation::AcquireQuotaCredit(request) => check_ranges(&request.range, &[])?,
         Operation::Deallocate { range, .. } => check_ranges(range, &[])?,
         Operation::SetAttributes { acl_change: Some(change), .. } => match &change.acl {
             Some(acl) => acl.check_entries().map(|()| acl.encode_xattr().len())?,
@@ -117,9 +118,12 @@ impl State {
             Outcome::Demanded(result) => {
                 result.grant.is_some() && !self.get_status(result.attributes.inode_id).needs_repair()
             }
-            Outcome::Done | Outcome::Lock(_) | Outcome::Lease(_) | Outcome::ReservedIds(_) | Outcome::Unlinked(_) => {
-                true
-            }
+            Outcome::Done
+            | Outcome::Lock(_)
+            | Outcome::Lease(_)
+            | Outcome::ReservedIds(_)
+            | Outcome::Unlinked(_)
+            | Outcome::Credit(_) => true,
         }
     }
 
@@ -183,6 +187,14 @@ impl State {
             Operation::SetPolicy { directory_id, changes } => finish(self.set_policy(directory_id, changes)),
             Operation::SetImmutable { inode_id, is_immutable } => {
                 self.set_immutable(inode_id, is_immutable).map(Outcome::Attributes)
+            }
+            Operation::SetQuota { directory_id, changes, has_space } => {
+                finish(self.set_quota(directory_id, *changes, has_space))
+            }
+            Operation::AcquireQuotaCredit(request) => self.acquire_credit(session_id, &request).map(Outcome::Credit),
+            Operation::ReleaseQuotaCredits => {
+                self.release_credits(session_id);
+                Ok(Outcome::Done)
             }
             Operation::BeginCheckpointCheck(directory_id) => finish(self.begin_checkpoint_check(directory_id)),
             Operation::PassCheckpointCheck { directory_id, check_id, user, summary } => {

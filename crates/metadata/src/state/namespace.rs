@@ -86,6 +86,8 @@ impl State {
             permissions.group_id = parent.permissions.group_id;
             permissions.mode |= if node == NewNode::Directory { SET_GROUP_ID } else { 0 };
         }
+        let quota_id = self.get_entry_quota(entry.parent_id, &parent);
+        self.check_new_inode(quota_id, permissions.user_id)?;
         let inode_id = reserved_id.unwrap_or_else(|| InodeId(self.allocate_id()));
         let body = match node {
             NewNode::Regular => Body::Regular(self.create_first_data(inode_id)),
@@ -93,10 +95,10 @@ impl State {
             NewNode::SymbolicLink(target) => Body::SymbolicLink(target),
             NewNode::Special { file_type, device } => Body::Special { file_type, device },
         };
-        let mut inode = Inode { acls, ..Inode::new(body, permissions, self.now) };
+        let mut inode = Inode { acls, quota_id, ..Inode::new(body, permissions, self.now) };
         self.record_first_name(&mut inode, entry.parent_id);
         self.header.inode_count += 1;
-        self.put_inode(inode_id, &inode);
+        self.put_new_inode(inode_id, &inode);
         self.change_entry(entry.parent_id, (parent, bucket), None, Some((inode_id, &inode)));
         Ok((inode_id, inode))
     }
@@ -125,6 +127,7 @@ impl State {
         self.begin_inode_change(inode_id, &inode)?;
         require(inode.link_count < MAX_LINK_COUNT, MetadataError::TooManyLinks)?;
         require(!self.is_full, MetadataError::NoSpace)?;
+        self.check_new_link(&inode, entry.parent_id)?;
         self.record_name_change(&mut inode, None, Some(entry.parent_id))?;
         inode.link_count += 1;
         inode.mark_changed(self.now);
@@ -182,6 +185,7 @@ impl State {
         inode.mark_changed(self.now);
         if inode.link_count > 0 || self.is_in_use(inode_id) {
             self.preserve_seal(&mut inode, parent_id)?;
+            self.follow_remaining_names(inode_id, &mut inode)?;
             self.put_inode(inode_id, &inode);
         } else {
             self.delete_inode(inode_id, &inode)?;
@@ -190,6 +194,7 @@ impl State {
     }
 
     pub(super) fn delete_inode(&mut self, inode_id: InodeId, inode: &Inode) -> StateResult<()> {
+        self.uncharge_deleted_inode(inode_id, inode)?;
         self.changed_directories.remove(&inode_id);
         self.rows.remove(get_inode_key(inode_id));
         self.header.inode_count -= 1;

@@ -148,7 +148,7 @@ impl State {
     }
 
     /// Returns the only inode that can have the contents `data_id`, or 0 if they have replaced others before version 4.
-    fn find_data_owner(&self, data_id: DataId) -> StateResult<InodeId> {
+    pub(super) fn find_data_owner(&self, data_id: DataId) -> StateResult<InodeId> {
         let owner = self.rows.get::<DataOwner>(get_replacement_data_key(data_id))?;
         Ok(owner.map_or(InodeId(data_id.0), |owner| owner.inode_id))
     }

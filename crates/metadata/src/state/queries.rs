@@ -48,6 +48,7 @@ impl State {
             inode_count: self.header.inode_count,
             max_inode_count: settings.max_inode_count,
             stripe_size_bytes: settings.stripe_size_bytes,
+            has_quotas: self.has_quotas(),
         }
     }
 

@@ -31,6 +31,7 @@ impl State {
         self.begin_inode_change(source.parent_id, &source_parent)?;
         self.begin_inode_change(target.parent_id, &target_parent)?;
         self.begin_inode_change(moved_id, &moved)?;
+        self.check_quota_move(moved_id, &moved, source.parent_id, target.parent_id)?;
         let moving_user = user.filter(|_| source.parent_id != target.parent_id);
         let Some(replaced_id) = replaced_id else {
             check_parent_change(moving_user, &moved)?;
@@ -43,6 +44,7 @@ impl State {
         check_parent_change(moving_user, &moved)?;
         if mode == RenameMode::Exchange {
             check_parent_change(moving_user, &replaced)?;
+            self.check_quota_move(replaced_id, &replaced, target.parent_id, source.parent_id)?;
             self.check_not_ancestor(replaced_id, &replaced, source.parent_id)?;
             self.move_inode(replaced_id, replaced.clone(), target.parent_id, source, Some(&moved))?;
             return self.move_inode(moved_id, moved, source.parent_id, target, Some(&replaced));
@@ -84,7 +86,7 @@ impl State {
             inode.body = Body::Directory { parent_id: entry.parent_id, name: entry.name.clone() };
         }
         inode.mark_changed(self.now);
-        self.put_inode(inode_id, &inode);
+        self.put_moved_inode(inode_id, &mut inode, old_parent_id, entry.parent_id)?;
         self.replace_entry(entry, replaced, Some((inode_id, &inode)))
     }
 

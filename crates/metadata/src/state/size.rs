@@ -191,6 +191,7 @@ impl State {
         }
         self.put_inode(inode_id, &inode);
         self.record_save(&inode, session_id);
+        self.settle_credit(session_id, &inode, commit.written_bytes);
         self.header.minimum_epoch = self.header.minimum_epoch.max(commit.epoch);
         Ok(())
     }

@@ -19,6 +19,7 @@ const MAX_REPORTED_NAME_COUNT: usize = 64;
 /// An entry of a tree. A directory follows its own entries.
 pub struct TreeEntry {
     pub name: EntryName,
+    pub inode_id: InodeId,
     pub is_directory: bool,
     pub protection: Option<Protection>,
     /// The bytes that its removal frees.
@@ -95,11 +96,11 @@ impl TreeScan<'_> {
         !is_skipped && self.user.map_or(!self.skips_removable_files, |user| may_list(user, directory))
     }
 
-    fn build_entry(self, name: EntryName, parent: &Inode, inode: &Inode) -> TreeEntry {
+    fn build_entry(self, name: EntryName, parent: &Inode, inode_id: InodeId, inode: &Inode) -> TreeEntry {
         let allocated_bytes =
             inode.get_data().ok().filter(|_| inode.link_count == 1).map_or(0, |data| data.allocated_bytes);
         let protection = find_protection(self.user, parent, inode);
-        TreeEntry { name, is_directory: inode.is_directory(), protection, allocated_bytes }
+        TreeEntry { name, inode_id, is_directory: inode.is_directory(), protection, allocated_bytes }
     }
 }
 
@@ -146,7 +147,12 @@ impl State {
                 let cookie =
                     self.get_bucket(name.parent_id, &name.name)?.get_cookie().ok_or(MetadataError::NotFound)?;
                 cursor = FileCursor { directory_id: name.parent_id, cookie };
-                entries.push(self.adapt_scan(tree_scan, name.parent_id)?.build_entry(name, &parent, &directory));
+                entries.push(self.adapt_scan(tree_scan, name.parent_id)?.build_entry(
+                    name,
+                    &parent,
+                    directory_id,
+                    &directory,
+                ));
                 (directory, remaining_count) = (parent, remaining_count - 1);
             }
             for scanned in batch {
@@ -163,7 +169,7 @@ impl State {
                     break;
                 }
                 let name = EntryName { parent_id: directory_id, name: scanned.entry.name };
-                entries.push(scan.build_entry(name, &directory, &inode));
+                entries.push(scan.build_entry(name, &directory, scanned.entry.inode_id, &inode));
             }
         }
         Ok((entries, Some(cursor)))

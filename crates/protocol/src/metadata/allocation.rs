@@ -38,6 +38,8 @@ pub struct SpaceGrant {
     pub bytes: u64,
     /// The number of the cluster's groups, which never changes.
     pub group_count: u32,
+    /// Whether the space comes from the reservation of the file's tree.
+    pub is_reserved: bool,
 }
 
 /// A summary of a file's allocated ranges. The default stands for none.
@@ -60,10 +62,16 @@ pub struct WrittenRanges {
     pub remaining_span: Option<(u64, u64)>,
 }
 
+impl Allocation {
+    /// Returns [`Attributes::get_occupied_bytes`] of a file with `allocated_bytes` and `size`.
+    pub fn add_to_allocated_bytes(self, allocated_bytes: u64, size: u64) -> u64 {
+        allocated_bytes.saturating_add(self.unwritten_bytes).min(size.max(self.end_offset))
+    }
+}
+
 impl Attributes {
     /// Returns the bytes that `st_blocks` shows: those outside holes, and those that are reserved.
     pub fn get_occupied_bytes(&self) -> u64 {
-        let Allocation { end_offset, unwritten_bytes, .. } = self.allocation;
-        self.allocated_bytes.saturating_add(unwritten_bytes).min(self.size.max(end_offset))
+        self.allocation.add_to_allocated_bytes(self.allocated_bytes, self.size)
     }
 }

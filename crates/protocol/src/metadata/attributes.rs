@@ -138,6 +138,9 @@ pub struct Attributes {
     /// Whether the inode has the flag of `chattr +i`, or belongs to a committed checkpoint. Cached attributes can still have `false`.
     #[serde(with = "epochfs_types::since_v4")]
     pub is_immutable: bool,
+    /// The directory whose quota counts the inode. Cached attributes can have an earlier one.
+    #[serde(with = "epochfs_types::since_v4")]
+    pub quota_id: Option<InodeId>,
 }
 
 impl Attributes {

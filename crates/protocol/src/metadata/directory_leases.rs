@@ -137,6 +137,9 @@ impl Operation {
             | Self::Deallocate { .. }
             | Self::SetLock { .. }
             | Self::SetPolicy { .. }
+            | Self::SetQuota { .. }
+            | Self::AcquireQuotaCredit(_)
+            | Self::ReleaseQuotaCredits
             | Self::BeginCheckpointCheck(_)
             | Self::PassCheckpointCheck { .. }
             | Self::CancelLock { .. }

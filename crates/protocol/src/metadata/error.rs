@@ -91,4 +91,10 @@ pub enum MetadataError {
     /// The tree has changed since its check began, or has passed none for this user. `EAGAIN`.
     #[error("the directory was changed after its check")]
     CheckCancelled,
+    /// `EDQUOT`.
+    #[error("the quota of the directory, or of the owner in it, is exceeded")]
+    QuotaExceeded,
+    /// A file would have names under different quotas. `EXDEV`.
+    #[error("the names of a file must be under one quota")]
+    CrossesQuota,
 }

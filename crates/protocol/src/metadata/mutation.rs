@@ -343,6 +343,19 @@ pub enum Operation {
         /// The session that has the locks. If it has ended, the request fails with `BadHandle`.
         source_id: SessionId,
     },
+    /// Changes the quota of a directory. It needs feature version 4, like the next two.
+    SetQuota {
+        /// The directory.
+        directory_id: InodeId,
+        /// The changes.
+        changes: Box<super::QuotaChanges>,
+        /// Set by the leader: whether the servers withhold the space that the reservation adds.
+        has_space: bool,
+    },
+    /// Adds to the session's credit in an account. Returns `Credit`.
+    AcquireQuotaCredit(Box<super::CreditRequest>),
+    /// Ends all credits of the session. The client has stopped spending them, and has committed the writes that used them.
+    ReleaseQuotaCredits,
 }
 
 /// The result of an [`Operation`].
@@ -364,6 +377,8 @@ pub enum Outcome {
     Demanded(DemandResult),
     /// The directory's new modification time and change time.
     Unlinked(Timestamp),
+    /// The bytes that were added to the credit.
+    Credit(u64),
 }
 
 /// A handle and its lease.

@@ -150,6 +150,9 @@ pub struct Statistics {
     pub max_inode_count: u64,
     /// Stripe size of new files.
     pub stripe_size_bytes: u32,
+    /// Whether any directory has a quota.
+    #[serde(with = "epochfs_types::since_v4")]
+    pub has_quotas: bool,
 }
 
 /// Returns the current [`Attributes::is_immutable`]. It needs feature version 4.

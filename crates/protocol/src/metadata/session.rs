@@ -240,6 +240,8 @@ pub enum Notification {
         /// Identifies the query.
         query_id: u64,
     },
+    /// The client must send `ReleaseQuotaCredits`, and then get the quota of each open file again before it writes there.
+    RecallQuotaCredits,
 }
 
 /// Answers a [`Notification`] that has a `query_id`. It changes no stored state.

@@ -27,7 +27,7 @@ fn check_space(result: Result<(), Error>) -> Result<bool, Error> {
     result.map(|()| true).or_else(|error| if error.get_errno() == libc::ENOSPC { Ok(false) } else { Err(error) })
 }
 
-async fn allocate_file(cluster: &Cluster, path: String, chunk_count: u64) -> bool {
+pub(super) async fn allocate_file(cluster: &Cluster, path: String, chunk_count: u64) -> bool {
     run_without_error(&cluster.draw_node(&[NodeKind::Client]), |client| async move {
         let file = client.open_path(&path, OpenOptions::CREATE).await?;
         let is_allocated = check_space(file.allocate(0, chunk_count * CHUNK_BYTES).await)?;
@@ -37,7 +37,7 @@ async fn allocate_file(cluster: &Cluster, path: String, chunk_count: u64) -> boo
 }
 
 /// Returns whether all chunks are saved.
-async fn write_file(cluster: &Cluster, path: String, chunk_count: u64) -> bool {
+pub(super) async fn write_file(cluster: &Cluster, path: String, chunk_count: u64) -> bool {
     run_without_error(&cluster.draw_node(&[NodeKind::Client]), |client| async move {
         let file = client.open_path(&path, OpenOptions::CREATE).await?;
         for index in 0..chunk_count {

@@ -31,7 +31,7 @@ fn allocate_range(
     bytes: u64,
 ) -> Result<(), MetadataError> {
     let data_id = fixture.get_attributes(handle.inode_id).contents.unwrap().layout.data_id;
-    let grant = Some(SpaceGrant { data_id, bytes, group_count: GROUP_COUNT });
+    let grant = Some(SpaceGrant { is_reserved: false, data_id, bytes, group_count: GROUP_COUNT });
     let request = Allocate { inode_id: handle.inode_id, range, stored_ranges: Vec::new(), data_id, grant };
     fixture.mutate(handle.session_id, Operation::Allocate(request.into())).map(drop)
 }

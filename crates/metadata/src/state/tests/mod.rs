@@ -11,6 +11,7 @@ mod namespace;
 mod namespace_model;
 mod paths;
 mod permissions;
+mod quotas;
 mod released_log;
 mod rows;
 mod schema;
@@ -106,16 +107,20 @@ impl Fixture {
     }
 
     fn apply(&mut self, change: Change) -> ChangeResult {
+        self.apply_all(vec![change]).remove(0)
+    }
+
+    fn apply_all(&mut self, changes: Vec<Change>) -> Vec<ChangeResult> {
         self.time.0 += 1000;
-        let command = Command { time: self.time, changes: vec![change] };
+        let command = Command { time: self.time, changes };
         self.commands.push(command.clone());
-        let mut results = self.state.apply_command(command.clone()).unwrap();
+        let results = self.state.apply_command(command.clone()).unwrap();
         self.events = self.state.take_events();
         let mut restarted = State::load(load_rows(&self.database)).unwrap();
         assert_eq!(restarted.apply_command(command).unwrap(), results, "a restarted member disagrees");
         assert_eq!(restarted.take_events(), self.events, "a restarted member has other events");
         flush_rows(&mut restarted.rows, &self.database);
-        results.remove(0)
+        results
     }
 
     fn open_session(&mut self) -> SessionId {
