@@ -66,6 +66,14 @@ impl Session {
         }
     }
 
+    /// Sends the reads so far, for a purge. `open_files` count as read, because the service does not know that they are open.
+    pub async fn report_all_accesses(&self, open_files: Vec<epochfs_protocol::metadata::Attributes>) {
+        let time = self.estimate_service_time();
+        let outdated_files = open_files.iter().filter(|file| AccessState::from(*file).is_outdated(time));
+        self.accesses.lock().unsent.extend(outdated_files.map(|file| (file.inode_id, time)));
+        self.send_accesses().await;
+    }
+
     async fn send_accesses_in_batches(self: Arc<Self>) {
         loop {
             tokio::time::sleep(BATCH_DELAY + BATCH_DELAY * (get_random_u64() % 1024) as u32 / 1024).await;

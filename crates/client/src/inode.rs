@@ -179,6 +179,11 @@ impl Inode {
         self.state.lock().lease
     }
 
+    /// Returns whether the service knows that the file is open.
+    pub fn has_handle(&self) -> bool {
+        !self.state.lock().handles.is_empty()
+    }
+
     /// Returns whether all changes are saved and committed.
     pub fn is_clean(&self) -> bool {
         let state = self.state.lock();

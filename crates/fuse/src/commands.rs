@@ -44,6 +44,14 @@ pub enum Query {
         /// The user of the report. Only root may name another than the caller.
         user_id: u32,
     },
+    /// Returns the `PurgePolicy` of the directory.
+    GetPurgePolicy,
+    /// Returns nothing, once every client has reported its reads.
+    CollectAccesses,
+    /// Returns the `UnusedPage` of the directory after this cookie.
+    ListUnusedFiles(u64),
+    /// Returns the `PurgeLogPage` of the directory from this position on.
+    ReadPurgeLog(u64),
 }
 
 /// The stripes of a [`Query::Locate`].
@@ -98,6 +106,10 @@ pub enum Command {
     },
     /// Changes the quota of the directory. Only root may.
     SetQuota(QuotaChanges),
+    /// Sets the period of the directory's purge rule, or turns it off. The owner's rule applies only to that user's files.
+    SetPurgeRule(Option<std::time::Duration>),
+    /// Removes those of these entries of the directory that are still unused.
+    PurgeFiles(Vec<Name>),
 }
 
 /// Finds the servers of a regular file. It needs the whole map, which the client library does not have.

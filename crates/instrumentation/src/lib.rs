@@ -247,6 +247,8 @@ pub enum Safeguard {
     LostWriteRecord,
     /// Requests cannot change a committed checkpoint.
     CheckpointSeal,
+    /// A purge first has every session report its reads.
+    AccessCollection,
     /// The credits of uncommitted writes count against the limits of a quota.
     HeldQuotaCredit,
     /// The servers withhold the unused part of a tree's reservation.

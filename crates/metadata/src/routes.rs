@@ -33,6 +33,7 @@ pub fn add_routes(service: &Arc<Service>, router: &mut Router) {
     routes.add_backup_methods();
     routes.add_tree_methods();
     routes.add_checkpoint_methods();
+    routes.add_purge_methods();
     routes.add_mutate_method(|request: Mutate| (request, None));
     routes.add_mutate_method(|MutateBefore { request, deadline }| (request, Some(deadline)));
     routes.add_batch_method();
@@ -263,6 +264,21 @@ impl Routes<'_> {
         self.add_method("scan_checkpoint", Leader::scan_checkpoint);
         self.add_method("describe_writer", Leader::describe_writer);
         self.add_method("report_waits", Leader::report_waits);
+    }
+
+    fn add_purge_methods(&mut self) {
+        self.add_method("get_purge_policy", |leader, request: GetPurgePolicy| async move {
+            leader.query_state(|state| state.get_purge_policy(request.directory_id)).await
+        });
+        self.add_method("collect_accesses", |leader, request: CollectAccesses| async move {
+            leader.collect_accesses(request).await
+        });
+        self.add_method("list_unused_files", |leader, request: ListUnusedFiles| async move {
+            leader.list_unused_files(request).await
+        });
+        self.add_method("read_purge_log", |leader, request: ReadPurgeLog| async move {
+            leader.query_state(|state| state.read_purge_log(&request)).await
+        });
     }
 
     fn add_backup_methods(&mut self) {

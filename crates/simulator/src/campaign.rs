@@ -70,6 +70,7 @@ pub const SAFEGUARDS: &[Safeguard] = &[
     Safeguard::CheckCancellation,
     Safeguard::LostWriteRecord,
     Safeguard::CheckpointSeal,
+    Safeguard::AccessCollection,
     Safeguard::HeldQuotaCredit,
     Safeguard::TreeReservation,
     Safeguard::DirectoryLeaseExpiry,

@@ -48,3 +48,8 @@ fn overshoot_of_uncommitted_writes_is_detected() {
 fn use_of_a_reservation_by_others_is_detected() {
     require_failure(Safeguard::TreeReservation, "reserved_tree_in_a_full_pool", "in a reserved tree has failed");
 }
+
+#[test]
+fn purge_of_a_file_whose_read_is_unreported_is_detected() {
+    require_failure(Safeguard::AccessCollection, "purge_beside_readers", "wrong purge");
+}

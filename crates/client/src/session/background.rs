@@ -236,6 +236,11 @@ impl Session {
                 self.call_metadata(&ReportSize { query_id, uncommitted: None }).await
             }
             Notification::RecallQuotaCredits => self.release_quota_credits().await,
+            Notification::ReportAccesses { query_id } => {
+                let inodes = self.list_inodes().into_iter().filter(|inode| !inode.has_handle());
+                self.report_all_accesses(inodes.filter_map(|inode| inode.get_known_attributes()).collect()).await;
+                self.call_metadata(&ReportSize { query_id, uncommitted: None }).await
+            }
             Notification::QueryWaits { period, query_id } => self.report_waits(period, query_id).await,
             // `apply_directory_recalls` has handled it.
             Notification::RecallDirectory { .. } => Ok(()),

@@ -58,6 +58,8 @@ fn is_withdrawable(operation: &Operation) -> bool {
             | RemoveTree { .. }
             | SetPolicy { .. }
             | SetImmutable { .. }
+            | SetPurgeRule { .. }
+            | PurgeFiles(_)
             | SetQuota { .. }
             | CommitCheckpoint { .. }
             | Rename { .. }

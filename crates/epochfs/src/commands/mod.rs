@@ -20,6 +20,7 @@ pub mod mount_helper;
 mod mount_replacement;
 mod planned_stops;
 mod policy;
+mod purge;
 mod quota;
 mod remove_tree;
 mod serve;
@@ -64,6 +65,8 @@ pub enum Command {
     /// Limit the bytes and files of a tree or of a user in it, reserve space for it, and show its usage
     #[command(subcommand)]
     Quota(quota::QuotaCommand),
+    /// Remove the files of a tree that its purge policy finds unused, and list them
+    Purge(purge::PurgeArguments),
     /// Show whether the data is safe, what is moving, and what needs attention
     Status(status::StatusArguments),
     /// Show the operations and bytes per second of each job, user or mount
@@ -125,6 +128,7 @@ impl Command {
             Self::Mount(arguments) => mount::run_mount(global, arguments),
             Self::Checkpoint(command) => command.run(global),
             Self::Quota(command) => command.run(global),
+            Self::Purge(arguments) => arguments.run(global),
             Self::RemoveTree(arguments) => remove_tree::remove_tree(global, arguments),
             Self::Policy(command) => command.run(global),
             Self::Demo(arguments) => run_tool(demo::run_demo(global, arguments)),

@@ -7,6 +7,7 @@ use anyhow::{Context, Result, bail, ensure};
 use epochfs_client::metadata::{EffectivePolicy, Policy, PolicySource, Redundancy};
 use epochfs_fuse::commands::{Command, CommandError, Query, send_command, send_query};
 
+use super::purge::{PurgePeriod, PurgeView, parse_purge_period, set_purge_period};
 use crate::arguments::GlobalArguments;
 use crate::output::{escape_text, print_message};
 
@@ -21,13 +22,18 @@ Data still gets three copies if no rack is free for a fragment, or if a write ne
 
 #[derive(clap::Subcommand)]
 pub enum PolicyCommand {
-    /// Change the policy of a directory and of everything below it that has no own setting. Only root may
+    /// Change the policy of a directory and of everything below it that has no own setting
+    #[command(group(clap::ArgGroup::new("settings").required(true).multiple(true)))]
     Set {
         /// A directory in a mount
         directory: PathBuf,
         /// How the data of large writes is kept
-        #[arg(long)]
-        redundancy: RedundancyArgument,
+        #[arg(long, group = "settings")]
+        redundancy: Option<RedundancyArgument>,
+        /// Remove the files that nobody has used for this period of at least 2d, or `off`. The directory's owner may set
+        /// this one too, for own files; the other settings are for root
+        #[arg(long, group = "settings", value_name = "PERIOD", value_parser = parse_purge_period)]
+        purge_unused_after: Option<PurgePeriod>,
     },
     /// Show the policy that applies to a file or a directory
     Show {
@@ -44,15 +50,37 @@ pub enum RedundancyArgument {
     Coded,
 }
 
+#[derive(serde::Serialize)]
+struct PolicyView {
+    #[serde(flatten)]
+    policy: EffectivePolicy,
+    #[serde(flatten)]
+    purge: PurgeView,
+}
+
 impl PolicyCommand {
     pub fn run(self, global: &GlobalArguments) -> Result<()> {
         let (Self::Set { directory: path, .. } | Self::Show { path }) = &self;
         let describe_error = |verb| format!("cannot {verb} the policy of {}", escape_text(&path.to_string_lossy()));
-        if let Self::Set { redundancy, .. } = self {
+        if let Self::Set { redundancy: Some(redundancy), .. } = self {
             set_redundancy(path, redundancy).with_context(|| describe_error("set"))?;
         }
-        global.print_result(&get_policy(path).with_context(|| describe_error("show"))?, format_policy)
+        if let Self::Set { purge_unused_after: Some(period), .. } = self {
+            check_directory(path)
+                .and_then(|()| set_purge_period(path, period))
+                .with_context(|| describe_error("set"))?;
+        }
+        let view = get_policy(path).and_then(|policy| Ok(PolicyView { policy, purge: PurgeView::query(path)? }));
+        global.print_result(&view.with_context(|| describe_error("show"))?, |view| {
+            format!("{}\n{}", format_policy(&view.policy), view.purge.format_line())
+        })
     }
+}
+
+fn check_directory(path: &Path) -> Result<()> {
+    get_policy(path)?;
+    ensure!(path.is_dir(), "it is not a directory; a file has the policy of its directories");
+    Ok(())
 }
 
 fn get_policy(path: &Path) -> Result<EffectivePolicy> {
@@ -60,8 +88,7 @@ fn get_policy(path: &Path) -> Result<EffectivePolicy> {
 }
 
 fn set_redundancy(path: &Path, argument: RedundancyArgument) -> Result<()> {
-    get_policy(path)?;
-    ensure!(path.is_dir(), "it is not a directory; a file has the policy of its directories");
+    check_directory(path)?;
     let redundancy = match argument {
         RedundancyArgument::Copies => Redundancy::Copies,
         RedundancyArgument::Coded => Redundancy::Coded,

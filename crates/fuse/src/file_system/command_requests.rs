@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use epochfs_client::Error;
-use epochfs_client::metadata::{InodeId, LATEST_LINK_NAME, MetadataError, User};
+use epochfs_client::metadata::{
+    InodeId, LATEST_LINK_NAME, ListUnusedFiles, MetadataError, PurgeBatch, ReadPurgeLog, User,
+};
 use fuser::{Errno, INodeNo, ReplyEmpty, ReplyXattr, Request};
 use serde::Serialize;
 use serde_json::Value;
@@ -62,6 +64,16 @@ impl MountState {
                 let commit = self.client.commit_checked_checkpoint(user, entry, directory_id, keep_count);
                 self.change_entries(&[(inode_id, LATEST_LINK_NAME)], commit).await
             }
+            Command::SetPurgeRule(period) => {
+                let user_id = caller.user_id.ok_or(MetadataError::AccessDenied)?;
+                self.client.set_purge_rule(inode_id, Some(user_id).filter(|id| *id != 0), period).await
+            }
+            Command::PurgeFiles(names) => {
+                let batch =
+                    PurgeBatch { directory_id: inode_id, user: caller.read_checked_user()?, names: names.clone() };
+                let entries = Vec::from_iter(names.iter().map(|name| (inode_id, name.as_slice())));
+                self.change_entries(&entries, self.client.purge_files(batch)).await
+            }
             Command::SetPolicy(_) | Command::SetQuota(_) if caller.user_id != Some(0) => {
                 Err(MetadataError::NotPermitted.into())
             }
@@ -94,6 +106,21 @@ impl FileSystem {
                     Err("only root may see the usage of another user".to_owned())
                 }
                 Query::GetQuota { user_id } => encode_result(state.client.get_quota(inode_id, user_id).await),
+                Query::GetPurgePolicy => encode_result(state.client.get_purge_policy(inode_id).await),
+                Query::CollectAccesses => encode_result(state.client.collect_accesses().await),
+                Query::ListUnusedFiles(after_cookie) => {
+                    let build_request = |user| ListUnusedFiles { directory_id: inode_id, user, after_cookie };
+                    encode_result(
+                        async { state.client.list_unused_files(build_request(caller.read_checked_user()?)).await }
+                            .await,
+                    )
+                }
+                Query::ReadPurgeLog(position) => {
+                    let build_request = |user| ReadPurgeLog { directory_id: inode_id, user, position };
+                    encode_result(
+                        async { state.client.read_purge_log(build_request(caller.read_checked_user()?)).await }.await,
+                    )
+                }
                 Query::GetPolicy => encode_result(state.client.get_policy(inode_id).await),
                 Query::GetHandoverAddress => match state.handover_address.get() {
                     Some(name) => Ok(name.as_str().into()),

@@ -24,6 +24,7 @@ mod mutation_batches;
 mod notifier;
 mod policies;
 mod proposer;
+mod purge;
 mod quotas;
 mod ranges;
 mod reclamation;
@@ -93,6 +94,7 @@ pub struct Leader {
     link_reports: LinkReports,
     load_reports: load_reports::LoadReports,
     tree_counts: tree_removals::TreeCounts,
+    access_collections: purge::AccessCollections,
     wait_queries: checkpoints::WaitQueries,
     /// Is set until this leader has found that its namespace is not replaced.
     is_suspended: AtomicBool,
@@ -133,6 +135,7 @@ impl Leader {
             link_reports: LinkReports::default(),
             load_reports: Default::default(),
             tree_counts: Default::default(),
+            access_collections: Default::default(),
             wait_queries: Default::default(),
             is_suspended: AtomicBool::new(true),
             server_contacts: Default::default(),
@@ -181,6 +184,8 @@ impl Leader {
             self.transfer_leadership_if_isolated(),
             self.run_batched_truncations(),
             self.run_tree_removals(),
+            self.run_purge_passes(),
+            self.run_access_collections(),
             self.run_quota_recounts(),
             self.sweep_claimed_files()
         )

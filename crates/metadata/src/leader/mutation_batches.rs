@@ -15,9 +15,11 @@ impl Leader {
         deadline: Option<LeaderTime>,
     ) -> Result<(TicketGuard<'_>, usize), MetadataError> {
         let may_wait = match request.operation {
-            Operation::Resize { .. } | Operation::Link { .. } | Operation::Allocate(_) | Operation::SetQuota { .. } => {
-                true
-            }
+            Operation::Resize { .. }
+            | Operation::Link { .. }
+            | Operation::Allocate(_)
+            | Operation::SetQuota { .. }
+            | Operation::PurgeFiles(_) => true,
             Operation::SetAttributes { changes, .. } => changes.concerns_writers(),
             ref operation => !self.is_supported(operation),
         };

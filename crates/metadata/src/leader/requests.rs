@@ -43,6 +43,7 @@ impl Leader {
             Operation::SetQuota { directory_id, ref changes, ref mut has_space } => {
                 (*has_space, grant) = self.request_reservation(directory_id, changes.reserved_bytes).await?;
             }
+            Operation::PurgeFiles(_) => self.wait_for_recent_accesses().await,
             Operation::Allocate(ref mut allocation) => {
                 grant = self.request_grant(Allocate::clone(allocation)).await?;
                 // A refusal goes through the log too, because an earlier attempt may have taken effect.
@@ -90,6 +91,8 @@ impl Leader {
                 | Operation::RemoveTree { .. }
                 | Operation::SetPolicy { .. }
                 | Operation::SetImmutable { .. }
+                | Operation::SetPurgeRule { .. }
+                | Operation::PurgeFiles(_)
                 | Operation::SetQuota { .. }
                 | Operation::AcquireQuotaCredit(_)
                 | Operation::ReleaseQuotaCredits

@@ -330,6 +330,7 @@ impl State {
         }
         self.header.inode_count += u64::from(inode_id != InodeId::ROOT);
         self.restore_protection(inode_id, &inode);
+        self.restore_purge_policy(inode_id, &mut inode);
         self.put_new_inode(inode_id, &inode);
     }
 }

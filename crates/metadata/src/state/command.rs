@@ -102,6 +102,8 @@ pub enum Change {
     ReattachTree(InodeId),
     /// Assigns the next entries of the trees that have got a quota, or have moved.
     CountQuotas,
+    /// Like the operation, for the leader's own pass.
+    PurgeFiles(Box<epochfs_protocol::metadata::PurgeBatch>),
 }
 
 /// The leader's options that affect the results of changes.

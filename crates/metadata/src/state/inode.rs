@@ -38,6 +38,9 @@ pub struct Inode {
     /// Only the root of a committed checkpoint has one.
     #[serde(with = "epochfs_types::since_v4")]
     pub seal: Option<Box<Seal>>,
+    /// Only a directory has one.
+    #[serde(with = "epochfs_types::since_v4")]
+    pub purge_policy: Option<Box<epochfs_protocol::metadata::PurgePolicy>>,
     /// The directory whose quota counts this inode. Only [`State::assign_quota`] changes it.
     #[serde(with = "epochfs_types::since_v4")]
     pub quota_id: Option<InodeId>,
@@ -106,6 +109,7 @@ impl Inode {
             policy: Policy::default(),
             is_immutable: false,
             seal: None,
+            purge_policy: None,
             quota_id: None,
         }
     }

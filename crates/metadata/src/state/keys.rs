@@ -58,6 +58,10 @@ pub enum RowKind {
     QuotaCredits = 34,
     /// Directory, 0: the cookie after which its entries may have another quota.
     QuotaRecount = 35,
+    /// Directory, 0: nothing. The directory has a purge rule with a period.
+    PurgeRoot = 36,
+    /// Position in the log, 0: `PurgeRecord`.
+    PurgeRecord = 37,
 }
 
 impl RowKind {

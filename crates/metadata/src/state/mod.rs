@@ -27,6 +27,8 @@ mod open_file;
 mod permissions;
 mod policies;
 mod prefetch;
+mod purge;
+mod purge_log;
 mod queries;
 mod quotas;
 mod removal_leases;
@@ -143,6 +145,8 @@ struct Header {
     /// Number of directories that have a `Seal`.
     #[serde(with = "epochfs_types::since_v4")]
     seal_count: u64,
+    #[serde(with = "epochfs_types::since_v4")]
+    purge: purge::PurgeTotals,
 }
 
 /// The namespace, the sessions, and their handles and locks.
@@ -274,6 +278,7 @@ impl State {
             Change::SweepTree { root_id, step_count } => self.sweep_tree(root_id, step_count)?,
             Change::ReattachTree(root_id) => self.reattach_tree(root_id)?,
             Change::CountQuotas => self.continue_recounts(),
+            Change::PurgeFiles(batch) => self.purge_files(&batch)?,
             Change::RetireDataIds => self.header.last_retired_id = self.header.last_id,
             Change::CommitEndOffset { inode_id, end_offset } => self.commit_end_offset(inode_id, end_offset)?,
             Change::SetUsedSize { inode_id, contents, used_size } => self.set_used_size(inode_id, contents, used_size),

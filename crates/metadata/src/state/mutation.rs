@@ -76,6 +76,9 @@ pub fn check_request_limits(request: &Mutate) -> Result<usize, MetadataError> {
         Operation::RemoveExtendedAttribute { name, .. } => check_name(name)?,
         Operation::Allocate(request) => check_ranges(&request.range, &request.stored_ranges)?,
         Operation::AcquireQuotaCredit(request) => check_ranges(&request.range, &[])?,
+        Operation::PurgeFiles(batch) => {
+            super::purge::check_batch_limits(batch)? + check_user_limits(batch.user.as_ref())?
+        }
         Operation::Deallocate { range, .. } => check_ranges(range, &[])?,
         Operation::SetAttributes { acl_change: Some(change), .. } => match &change.acl {
             Some(acl) => acl.check_entries().map(|()| acl.encode_xattr().len())?,
@@ -196,6 +199,10 @@ impl State {
                 self.release_credits(session_id);
                 Ok(Outcome::Done)
             }
+            Operation::SetPurgeRule { directory_id, owner_id, period } => {
+                finish(self.set_purge_rule(directory_id, owner_id, period))
+            }
+            Operation::PurgeFiles(batch) => finish(self.purge_files(&batch)),
             Operation::BeginCheckpointCheck(directory_id) => finish(self.begin_checkpoint_check(directory_id)),
             Operation::PassCheckpointCheck { directory_id, check_id, user, summary } => {
                 finish(self.pass_checkpoint_check(directory_id, check_id, user, *summary))

@@ -83,6 +83,7 @@ impl State {
     ) -> StateResult<()> {
         self.record_name_change(&mut inode, Some(old_parent_id), Some(entry.parent_id))?;
         if inode.is_directory() {
+            self.record_arrival(&mut inode, old_parent_id, entry.parent_id)?;
             inode.body = Body::Directory { parent_id: entry.parent_id, name: entry.name.clone() };
         }
         inode.mark_changed(self.now);

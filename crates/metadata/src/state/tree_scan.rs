@@ -48,7 +48,7 @@ fn may_access(user: &User, inode: &Inode, access_bits: u16) -> bool {
     })
 }
 
-fn may_list(user: &User, directory: &Inode) -> bool {
+pub fn may_list(user: &User, directory: &Inode) -> bool {
     may_access(user, directory, READ_ACCESS | SEARCH_ACCESS)
 }
 

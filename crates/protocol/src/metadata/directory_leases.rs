@@ -121,6 +121,7 @@ impl Operation {
             | Self::SetExtendedAttribute { inode_id, .. }
             | Self::RemoveExtendedAttribute { inode_id, .. } => vec![*inode_id],
             Self::Link { inode_id, entry } => vec![entry.parent_id, *inode_id],
+            Self::PurgeFiles(batch) => vec![batch.directory_id],
             Self::CommitCheckpoint { entry, directory_id, .. } => vec![entry.parent_id, *directory_id],
             Self::Rename { source, target, .. } if source.parent_id == target.parent_id => vec![source.parent_id],
             Self::Rename { source, target, .. } => vec![source.parent_id, target.parent_id],
@@ -137,6 +138,7 @@ impl Operation {
             | Self::Deallocate { .. }
             | Self::SetLock { .. }
             | Self::SetPolicy { .. }
+            | Self::SetPurgeRule { .. }
             | Self::SetQuota { .. }
             | Self::AcquireQuotaCredit(_)
             | Self::ReleaseQuotaCredits

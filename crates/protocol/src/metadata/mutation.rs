@@ -356,6 +356,17 @@ pub enum Operation {
     AcquireQuotaCredit(Box<super::CreditRequest>),
     /// Ends all credits of the session. The client has stopped spending them, and has committed the writes that used them.
     ReleaseQuotaCredits,
+    /// Sets a rule of a directory. It needs feature version 4, like the next one.
+    SetPurgeRule {
+        /// The directory.
+        directory_id: InodeId,
+        /// `None` for root's rule. The request fails with `NotPermitted` if the directory has another owner.
+        owner_id: Option<u32>,
+        /// At least [`super::MIN_PURGE_PERIOD`], or `None` to turn the rule off.
+        period: Option<Duration>,
+    },
+    /// Waits until the sessions have reported their reads, and removes unused files.
+    PurgeFiles(Box<super::PurgeBatch>),
 }
 
 /// The result of an [`Operation`].

@@ -242,6 +242,11 @@ pub enum Notification {
     },
     /// The client must send `ReleaseQuotaCredits`, and then get the quota of each open file again before it writes there.
     RecallQuotaCredits,
+    /// The client must report its reads so far, and its files that are open without a handle, and then send [`ReportSize`].
+    ReportAccesses {
+        /// Identifies the query.
+        query_id: u64,
+    },
 }
 
 /// Answers a [`Notification`] that has a `query_id`. It changes no stored state.

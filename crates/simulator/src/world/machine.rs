@@ -146,6 +146,10 @@ impl Machine {
         self.disks.lock()[index] = Arc::new(MemoryDisk::new(&format!("{}/{index}", self.name), DISK_CAPACITY_BYTES));
     }
 
+    pub fn advance_wall_clock(&self, step: Duration) {
+        self.conditions.lock().wall_clock_offset += step;
+    }
+
     /// Sets the wall clock to a random time, and advances the boot clock by `boot_clock_step`.
     pub fn jump_clocks(&self, boot_clock_step: Duration) {
         let mut conditions = self.conditions.lock();

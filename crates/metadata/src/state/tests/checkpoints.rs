@@ -32,7 +32,7 @@ impl Namespace {
     }
 
     /// Creates and commits a checkpoint with one file. A `keep_count` of 0 keeps all.
-    fn write_checkpoint(&mut self, path: &str, user_id: u32, keep_count: u32) {
+    pub fn write_checkpoint(&mut self, path: &str, user_id: u32, keep_count: u32) {
         self.create_as(&format!("{path}/"), user_id, 0o777);
         self.create_as(&format!("{path}/file"), user_id, 0o644);
         let user = Some(User { user_id, ..build_user() });

@@ -11,6 +11,7 @@ mod namespace;
 mod namespace_model;
 mod paths;
 mod permissions;
+mod purge;
 mod quotas;
 mod released_log;
 mod rows;

@@ -99,6 +99,7 @@ impl Namespace {
     pub fn restore_with_adjustments(&mut self, adjustments: Vec<(EntryName, FileAdjustment)>) -> Self {
         let mut reader = BackupReader::new(1, load_rows(&self.fixture.database));
         let mut restored = Self::new(FeatureVersion::LATEST);
+        restored.fixture.time = self.fixture.time;
         for index in 0.. {
             let part = reader.read_part(index).unwrap();
             let is_last = part.is_last();
