@@ -69,6 +69,8 @@ describes the present, and [known issues](../docs/known-issues.md) lists the bug
 - [Removing a tree in one commit](design/remove-tree.md)
 - [Immutable files](design/immutable-files.md)
 - [The commit of a checkpoint](design/checkpoint-commit.md)
+- [Quotas and reservations](design/quotas.md)
+- [Purge](design/purge.md)
 - [A replacement beside checkpoints](design/replacement-beside-checkpoints.md)
 - [The replication protocol](design/replication-protocol.md)
 - [Fan-out against chain replication](design/replication-topology.md)

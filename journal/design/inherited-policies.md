@@ -19,8 +19,3 @@ that setting. Storage servers know only data IDs, and a file did not record its 
 - An inode counts its names per directory, for up to 64 directories. A name from before feature version 4, or beyond that limit, is not counted. The file then has
   the safest setting. A count is never too high, so removing an uncounted name cannot make a file coded.
 - Servers ask for the data IDs that they hold, and ask again when `policy_revision` has changed. A create, or a rename within one policy, leaves it as it is.
-
-## For quotas
-
-`record_first_name` and `record_name_change` see every name that enters or leaves a directory, and a commit of a size finds the file's trees through
-its recorded directories. Totals per tree still need one scan when a quota is set, and when a directory crosses a boundary. `scan_tree` pages such a scan.

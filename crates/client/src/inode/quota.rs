@@ -33,11 +33,12 @@ impl Inode {
         offset: Option<u64>,
         length: u64,
     ) -> Result<Option<CreditGuard>, Error> {
-        let known = *self
-            .quota
-            .0
-            .lock()
-            .get_or_insert_with(|| (handle_id, self.get_known_attributes().and_then(|known| known.quota_id)));
+        let known = {
+            let mut known = self.quota.0.lock();
+            // No recall reports a move of the file while it has no writer.
+            known.take_if(|(request_id, _)| *request_id < handle_id);
+            *known.get_or_insert_with(|| (handle_id, self.get_known_attributes().and_then(|known| known.quota_id)))
+        };
         let quota_id = match self.session.quota_credits.is_quota_current(known.0) {
             true => known.1,
             false => run_until_withdrawn(Box::pin(self.refresh_quota(known.1))).await??,

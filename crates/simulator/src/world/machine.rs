@@ -146,6 +146,7 @@ impl Machine {
         self.disks.lock()[index] = Arc::new(MemoryDisk::new(&format!("{}/{index}", self.name), DISK_CAPACITY_BYTES));
     }
 
+    /// Moves the wall clock forward by `step`.
     pub fn advance_wall_clock(&self, step: Duration) {
         self.conditions.lock().wall_clock_offset += step;
     }
