@@ -263,6 +263,8 @@ pub enum Safeguard {
     CacheSuspension,
     /// A client ignores a grant that can predate its own change.
     OutdatedGrantCheck,
+    /// Callers share only a query that starts after their calls.
+    SharedQueryStart,
     /// A file that leaves a directory is not deleted until the retention leases of that have ended.
     FileRetention,
     /// A client gets the handles of its open files before it confirms the recall of a directory.

@@ -197,6 +197,9 @@ impl Routes<'_> {
             |query: &ReadDirectory| LeaseScope::Page(query.clone()),
             |leader, query| async move { leader.read_directory(query).await },
         );
+        self.add_method("lookup_batch", |leader, request: WithLeases<LookupBatch>| async move {
+            leader.lookup_batch(request).await
+        });
         self.add_method(
             "confirm_recalls",
             |leader, request: ConfirmRecalls| async move { leader.confirm_recalls(request) },
@@ -219,7 +222,7 @@ impl Routes<'_> {
             let scope = get_scope(&query);
             match separate_refusal(handler(leader.clone(), query).await)? {
                 Err(error) if error != MetadataError::NotFound => Err(error.into()),
-                result => Ok((result, leader.grant_leases(session_id, cursor, &scope)?)),
+                result => Ok((result, leader.grant_leases(session_id, cursor, &[scope])?)),
             }
         });
     }

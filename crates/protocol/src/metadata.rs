@@ -139,6 +139,7 @@ crate::define_methods! {
     510, Client: Mutate => MetadataResponse<Outcome>;
     511, Client: MutateBefore => MetadataResponse<Outcome>;
     512, Client: MutateBatch => MetadataResponse<Vec<Result<Outcome, MetadataError>>>;
+    513, Client: WithLeases<LookupBatch> => LeasedResponse<Vec<Result<Attributes, MetadataError>>>;
     515, Client: RecordAccesses => MetadataResponse<()>;
     520, Client: Lookup => MetadataResponse<Attributes>;
     521, Client: ResolvePath => MetadataResponse<ResolvedPath>;

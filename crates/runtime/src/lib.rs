@@ -20,6 +20,7 @@ mod network_path;
 mod polling;
 mod read_threads;
 mod resolver;
+mod shared_queries;
 mod task;
 mod throttled_disk;
 mod unavailable_disk;
@@ -39,6 +40,7 @@ pub use network::{Listener, Stream, connect, connect_on_path, listen};
 pub use network_path::NetworkPath;
 pub use polling::{CONTENTION_PAUSE, expect_more_events, yield_idle_core};
 pub use read_threads::{get_read_executor, start_detached_task, start_task};
+pub use shared_queries::SharedQueries;
 pub use task::{
     Executor, Task, Workers, block_thread_while, run_blocking, spawn, spawn_isolated, spawn_on_host, spawn_owned,
 };

@@ -78,6 +78,7 @@ pub const SAFEGUARDS: &[Safeguard] = &[
     Safeguard::MutationPin,
     Safeguard::CacheSuspension,
     Safeguard::OutdatedGrantCheck,
+    Safeguard::SharedQueryStart,
     Safeguard::FileRetention,
     Safeguard::DeferredOpenRecall,
     Safeguard::UnreadDirectoryWait,

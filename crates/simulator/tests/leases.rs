@@ -25,3 +25,8 @@ fn use_of_data_from_an_older_version_is_detected() {
 fn hole_search_on_an_incomplete_primary_is_detected() {
     require_failure(Safeguard::CompleteHoleSearch, "seeks_during_changes", "skipped data");
 }
+
+#[test]
+fn lookup_that_shares_an_earlier_query_is_detected() {
+    require_failure(Safeguard::SharedQueryStart, "concurrent_lookups_of_one_client", "stale lookup");
+}

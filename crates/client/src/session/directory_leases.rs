@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use epochfs_protocol::Method;
 use epochfs_protocol::metadata::{
-    ConfirmRecalls, GetAttributes, InodeId, LeasedResponse, MAX_PAGE_ENTRY_COUNT, MetadataResponse, Notification,
+    ConfirmRecalls, GetAttributes, InodeId, LeasedResponse, MAX_PAGE_ENTRY_COUNT, MetadataError, Notification,
     ReadDirectory, WithLeases,
 };
 use epochfs_runtime::{Safeguard, get_boot_time, is_safeguard_enabled, spawn};
@@ -36,16 +36,31 @@ impl Session {
     /// Sends `query`, and caches what the service leases with its reply.
     pub async fn query_with_leases<T, M>(self: &Arc<Self>, query: M) -> Result<T, Error>
     where
-        M: Method<Response = MetadataResponse<T>>,
+        M: Clone,
+        WithLeases<M>: Method<Response = LeasedResponse<T>>,
+    {
+        loop {
+            match self.attempt_with_leases(query.clone()).await {
+                Err(Error::Metadata(MetadataError::Pending)) => {}
+                result => return result,
+            }
+        }
+    }
+
+    /// Like [`Self::query_with_leases`], but it returns the leader's `Pending`.
+    pub(super) async fn attempt_with_leases<T, M>(self: &Arc<Self>, query: M) -> Result<T, Error>
+    where
         WithLeases<M>: Method<Response = LeasedResponse<T>>,
     {
         let start = self.directories.cache.lock().begin_query(get_boot_time());
         // A file that is open without a handle delays the confirmation of recalls.
         let may_confirm = self.directories.retention_leases.lock().is_empty();
         let cursor = if may_confirm { start.cursor } else { Default::default() };
-        let (result, grant) = self.call_metadata(&WithLeases { session_id: self.id, cursor, query }).await?;
+        let request = WithLeases { session_id: self.id, cursor, query };
+        let reply = self.run_until_ended(self.resources.attempt_metadata_call(&request)).await?;
+        let (result, grant) = self.observe_result(reply)?;
         let mut cache = self.directories.cache.lock();
-        for directory in grant.directories.iter().filter(|_| M::ID != ReadDirectory::ID) {
+        for directory in grant.directories.iter().filter(|_| WithLeases::<M>::ID != WithLeases::<ReadDirectory>::ID) {
             if cache.record_misses(directory) {
                 self.start_prefetch(directory.attributes.inode_id);
             }

@@ -22,6 +22,8 @@ const RETENTION_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 pub enum LeaseScope {
     /// An inode, and the names that were looked up from it.
     Path(InodeId, Vec<Name>),
+    /// A directory and a name in it, of a path whose next name has a scope of its own.
+    Ancestor(InodeId, Name),
     Page(ReadDirectory),
 }
 
@@ -117,19 +119,22 @@ impl Leader {
         Ok(())
     }
 
-    /// Renews a session's leases and adds those of `scope`. The leadership must have been confirmed for its request.
+    /// Renews a session's leases and adds those of `scopes`. The leadership must have been confirmed for its request.
     pub fn grant_leases(
         &self,
         session_id: SessionId,
         cursor: RecallCursor,
-        scope: &LeaseScope,
+        scopes: &[LeaseScope],
     ) -> RequestResult<LeaseGrant> {
         self.read_state(|state| {
             if state.check_session(session_id).is_err() {
                 return Ok(LeaseGrant::default());
             }
             // The rows are read first, so that mutations do not wait for the table meanwhile.
-            let candidates = split_failure(self.read_candidates(state, session_id, scope))?.unwrap_or_default();
+            let mut candidates = Vec::new();
+            for scope in scopes {
+                candidates.extend(split_failure(self.read_candidates(state, session_id, scope))?.unwrap_or_default());
+            }
             Ok(self.notifier.update_leases(|table, now| {
                 table.confirm_recalls(session_id, cursor);
                 let mut grant =
@@ -164,7 +169,8 @@ impl Leader {
         let (start_id, names) = match scope {
             LeaseScope::Page(request) if is_contended(request.inode_id) => return Ok(Vec::new()),
             LeaseScope::Page(request) => return Ok(vec![read_page(state, request)?]),
-            LeaseScope::Path(start_id, names) => (*start_id, names),
+            LeaseScope::Path(start_id, names) => (*start_id, &names[..]),
+            LeaseScope::Ancestor(parent_id, name) => (*parent_id, std::slice::from_ref(name)),
         };
         let (mut candidates, mut names, mut next_id) =
             (Vec::new(), names.iter().filter(|name| *name != b"."), Some(start_id));
@@ -178,7 +184,8 @@ impl Leader {
                 match split_failure(state.lookup(inode_id, name))? {
                     Ok(target) => {
                         entries.push((name.clone(), state.build_leased_entry(target)));
-                        next_id = (target.file_type == FileType::Directory).then_some(target.inode_id);
+                        let has_next = target.file_type == FileType::Directory && matches!(scope, LeaseScope::Path(..));
+                        next_id = has_next.then_some(target.inode_id);
                     }
                     Err(MetadataError::NotFound) => {
                         let (is_reader, has_made_last_change) = self.notifier.update_leases(|table, _| {

@@ -20,6 +20,7 @@ mod lease_table;
 mod links;
 mod load_reports;
 mod locks;
+mod lookup_batches;
 mod mutation_batches;
 mod notifier;
 mod policies;

@@ -143,7 +143,7 @@ impl Leader {
             let confirmations = timeout(CONFIRMATION_TIMEOUT, try_join_all(session_ids.iter().map(confirm_session)));
             Ok((confirmations.await.is_ok() && !session_ids.is_empty()).then_some(()))
         };
-        Ok(self.writer_queries.join_query(self, inode_id, run_query).await.is_some())
+        Ok(self.join_query(&self.writer_queries, inode_id, run_query).await.is_some())
     }
 
     pub async fn recall_claims(&self, request: RecallClaims) -> RequestResult<Option<Epoch>> {

@@ -81,14 +81,14 @@ impl Leader {
     pub(super) fn get_size_wait_start_time(&self, inode_id: InodeId, source: SizeSource) -> Option<Instant> {
         match source {
             SizeSource::Holder(session_id) => self.size_queries.awaited_reports.get_oldest_start_time(session_id),
-            _ => self.size_queries.shared.get_start_time(inode_id),
+            _ => self.size_queries.shared.get_start_time(&inode_id),
         }
     }
 
     /// Returns the report of a query that starts after this call, or `None` if the caller must check the state again.
     async fn join_size_query(self: &Arc<Self>, inode_id: InodeId) -> Option<SizeReport> {
         let run_query = move |leader: Arc<Self>| async move { leader.query_size(inode_id).await };
-        self.size_queries.shared.join_query(self, inode_id, run_query).await
+        self.join_query(&self.size_queries.shared, inode_id, run_query).await
     }
 
     async fn query_size(&self, inode_id: InodeId) -> RequestResult<Option<SizeReport>> {

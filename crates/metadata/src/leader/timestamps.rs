@@ -33,7 +33,7 @@ impl Leader {
             return Ok(None);
         }
         let run_query = move |leader: Arc<Self>| async move { leader.query_timestamps(inode_id).await.map(Some) };
-        self.timestamp_queries.join_query(self, inode_id, run_query).await.ok_or(RequestError::NotLeader)
+        self.join_query(&self.timestamp_queries, inode_id, run_query).await.ok_or(RequestError::NotLeader)
     }
 
     async fn query_timestamps(&self, inode_id: InodeId) -> RequestResult<Option<Timestamp>> {

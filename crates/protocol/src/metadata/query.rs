@@ -57,6 +57,26 @@ pub struct ResolvePath {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct LookupPath(pub ResolvePath);
 
+/// Upper limit of the steps in a [`LookupBatch`].
+pub const MAX_LOOKUP_STEP_COUNT: usize = 2048;
+
+/// Returns the attributes that each step finds, all in one state. It needs feature version 4.
+///
+/// It waits for no other client. A step that finds a file whose size would need a query has the result `Pending`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LookupBatch(pub Vec<LookupStep>);
+
+/// A part of a [`LookupBatch`].
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum LookupStep {
+    /// An inode itself.
+    Inode(InodeId),
+    /// A name in a directory.
+    Entry(InodeId, Name),
+    /// A name in the directory that the earlier step with this index has found.
+    NextEntry(usize, Name),
+}
+
 /// The reply to a [`ResolvePath`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ResolvedPath {
