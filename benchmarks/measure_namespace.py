@@ -17,6 +17,7 @@ from typing import Any
 
 # The servers apply deletions, and the mounts send their releases, after the last call has returned.
 SETTLE_SECONDS = 1.5
+BENCHMARK_FLAGS = ["fsync", "look-up", "sparse", "directory-per-rank"]
 LOG_METRICS = {"log_entries": "count", "changes": "sum"}
 
 
@@ -62,7 +63,7 @@ def measure_phase(executable: str, arguments: argparse.Namespace, phase: str) ->
     leader_name = next(name for name in member_names if read_metrics(directory, name)["epochfs_raft_is_leader"])
     targets = [directory / f"mount-{index}" for index in range(arguments.mounts)] or ["--clients", arguments.clients]
     options = ["--seed", 1, "--files", arguments.files, "--size", arguments.size, "--ranks", arguments.ranks]
-    options += ["--fsync"] * arguments.fsync
+    options += [f"--{flag}" for flag in BENCHMARK_FLAGS if getattr(arguments, flag.replace("-", "_"))]
     command = [arguments.generator or executable, "--config", directory / "admin.toml", "bench", "metadata", "--json"]
     initial_seconds, initial_counts = read_thread_seconds(nodes), count_requests(read_metrics(directory, leader_name))
     report = json.loads(run_command(*command, *targets, *options, "--phase", phase))["phases"][0]
@@ -112,7 +113,8 @@ def main() -> None:
     parser.add_argument("--ranks", type=int, default=6144)
     parser.add_argument("--files", type=int, default=768_000)
     parser.add_argument("--size", default="512B")
-    parser.add_argument("--fsync", action="store_true", help="a library client then commits as often as a mount")
+    for flag in BENCHMARK_FLAGS:
+        parser.add_argument(f"--{flag}", action="store_true", help="see `epochfs bench metadata --help`")
     parser.add_argument("--phases", default="create,stat,delete")
     parser.add_argument("--busy-poll", action="store_true", help="keep the polling, whose idle time counts as CPU time")
     parser.add_argument("--runs", type=int, default=3)

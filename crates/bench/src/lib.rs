@@ -19,7 +19,7 @@ mod worker;
 pub use calls::{Call, CallLog, CallTimes};
 pub use checkpoint::{Checkpoint, Pattern, Placement};
 pub use file_system::{FileSystem, connect_client};
-pub use metadata::{MetadataBenchmark, MetadataPhase, MetadataReport, MetadataWorkload};
+pub use metadata::{CreateSteps, MetadataBenchmark, MetadataPhase, MetadataReport, MetadataWorkload};
 pub use phase::{Phase, Runner, Target};
 pub use rank::Operation;
 pub use report::{Percentiles, PhaseReport};

@@ -3,11 +3,12 @@
 use std::io::Write;
 use std::path::PathBuf;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use epochfs_client::metadata::{InodeId, Lock, LockKind, LockMode, MAX_PAGE_ENTRY_COUNT, Permissions};
 use epochfs_client::{Client, OpenOptions};
 
+use super::CreateSteps;
 use crate::FileSystem;
 use crate::file_system::OpenFile;
 
@@ -34,18 +35,28 @@ impl Directory {
         })
     }
 
-    /// Creates `name` with `O_EXCL`, writes `data`, and closes the file. `should_sync` adds an `fsync`.
-    pub async fn create_file(&self, name: &str, data: &Bytes, should_sync: bool) -> Result<()> {
+    /// Creates `name` with `O_EXCL`, writes `data`, and closes the file.
+    pub async fn create_file(&self, name: &str, data: &Bytes, steps: CreateSteps) -> Result<()> {
+        let CreateSteps { should_look_up, is_sparse, should_sync } = steps;
+        if should_look_up {
+            ensure!(self.get_file_size(name).await.is_err(), "the file exists");
+        }
         match self {
             Self::Mount(path) => {
                 let mut file = std::fs::File::create_new(path.join(name))?;
-                file.write_all(data)?;
+                if is_sparse {
+                    file.set_len(data.len() as u64)?
+                } else {
+                    file.write_all(data)?
+                }
                 should_sync.then(|| file.sync_all()).transpose()?;
             }
             Self::Library(client, inode_id) => {
                 let options = OpenOptions { exclusive: true, ..OpenOptions::CREATE };
                 let (file, _) = client.create_file(*inode_id, name.as_bytes(), get_permissions(), options).await?;
-                if !data.is_empty() {
+                if is_sparse {
+                    file.set_size(data.len() as u64).await?;
+                } else if !data.is_empty() {
                     file.write(0, data.clone()).await?;
                 }
                 if should_sync {

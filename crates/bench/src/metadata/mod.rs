@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use directory::Directory;
-use epochfs_runtime::Buffer;
+use epochfs_runtime::{Buffer, spawn_owned};
 use futures::future::try_join_all;
 use serde::Serialize;
 use tokio::sync::Barrier;
@@ -51,7 +51,21 @@ pub struct MetadataWorkload {
     pub file_count: u64,
     /// Size of each file.
     pub file_bytes: u64,
-    /// Whether each created file is synced before it is closed.
+    /// Whether each rank has its files in a directory of its own.
+    pub has_rank_directories: bool,
+    /// How each file is created.
+    #[serde(flatten)]
+    pub create_steps: CreateSteps,
+}
+
+/// The calls that create a file, besides `open` and `close`.
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub struct CreateSteps {
+    /// Whether its name is looked up first.
+    pub should_look_up: bool,
+    /// Whether it gets its size from `ftruncate` instead of a write.
+    pub is_sparse: bool,
+    /// Whether it is synced before it is closed.
     pub should_sync: bool,
 }
 
@@ -86,6 +100,7 @@ pub struct MetadataBenchmark {
 struct PhaseState {
     workload: MetadataWorkload,
     phase: MetadataPhase,
+    /// Rank N uses the element N, modulo their number.
     directories: Vec<Directory>,
     data: Bytes,
     barrier: Barrier,
@@ -134,12 +149,21 @@ impl MetadataBenchmark {
         let probe_path = format!("{path}-probe");
         file_system.create_directory(&path).await?;
         file_system.create_directory(&probe_path).await?;
+        let mut paths = vec![path.clone(); self.file_systems.len()];
+        let has_rank_directories = workload.has_rank_directories && !phase.shares_file();
+        if has_rank_directories {
+            ensure!(phase != MetadataPhase::List, "the phase list needs one directory for all ranks");
+            paths = Vec::from_iter((0..workload.rank_count).map(|rank| format!("{path}/{rank}")));
+            try_join_all(paths.iter().map(|path| file_system.create_directory(path))).await?;
+        }
+        let file_systems = self.file_systems.iter().cycle().skip(usize::from(phase != MetadataPhase::Create));
         let directories =
-            try_join_all(self.file_systems.iter().map(|file_system| Directory::resolve(file_system, &path))).await?;
+            try_join_all(file_systems.zip(&paths).map(|(file_system, path)| Directory::resolve(file_system, path)))
+                .await?;
         let data = (0..workload.file_bytes).map(|_| rand::random::<u8>()).collect();
         let barrier = Barrier::new(workload.rank_count as usize);
         if phase.shares_file() {
-            directories[0].create_file(SHARED_FILE_NAME, &Bytes::new(), false).await?;
+            directories[0].create_file(SHARED_FILE_NAME, &Bytes::new(), CreateSteps::default()).await?;
         }
         let barrier_times = Default::default();
         let state = Arc::new(PhaseState { workload, phase, directories, data, barrier, barrier_times, progress_count });
@@ -149,8 +173,16 @@ impl MetadataBenchmark {
             file_system.spawn_task(run_probe(Directory::resolve(file_system, &probe_path).await?, stop_receiver));
         let start_time = Instant::now();
         let rank_count = if phase == MetadataPhase::List { 1 } else { workload.rank_count };
-        let result =
-            try_join_all((0..rank_count).map(|rank| file_system.spawn_task(state.clone().run_rank(rank)))).await;
+        // Like a node of a job, each client starts its own ranks.
+        let start_ranks = |(file_system, first_rank): (&FileSystem, u64)| {
+            let (file_system, state) = (file_system.clone(), state.clone());
+            let ranks = (first_rank..rank_count).step_by(self.file_systems.len());
+            spawn_owned(async move {
+                let tasks = ranks.map(|rank| file_system.spawn_task(state.clone().run_rank(rank)));
+                try_join_all(tasks).await.map(|latencies| latencies.concat())
+            })
+        };
+        let result = try_join_all(self.file_systems.iter().zip(0..).map(start_ranks)).await;
         let wall_seconds = start_time.elapsed().as_secs_f64();
         let [open_time, write_time] = state.barrier_times.each_ref().map(OnceLock::get);
         let close_seconds = write_time.map(|time| time.elapsed().as_secs_f64());
@@ -165,6 +197,8 @@ impl MetadataBenchmark {
         file_system.remove_path(&probe_path).await?;
         file_system.remove_path(&format!("{path}/{SHARED_FILE_NAME}")).await?;
         if phase == MetadataPhase::Delete {
+            try_join_all(paths.iter().filter(|_| has_rank_directories).map(|path| file_system.remove_path(path)))
+                .await?;
             file_system.remove_path(&path).await?;
         }
         let operation_count = workload.count_operations(phase);
@@ -192,7 +226,10 @@ async fn run_probe(
     let mut latencies = Vec::new();
     while tokio::time::timeout(PROBE_INTERVAL, &mut stop_receiver).await.is_err() {
         let start_time = Instant::now();
-        directory.create_file("probe", &Bytes::new(), false).await.context("cannot create the probe file")?;
+        directory
+            .create_file("probe", &Bytes::new(), CreateSteps::default())
+            .await
+            .context("cannot create the probe file")?;
         directory.remove_file("probe").await.context("cannot remove the probe file")?;
         latencies.push(start_time.elapsed());
     }
@@ -210,8 +247,7 @@ fn parse_file_name(name: &[u8]) -> Option<usize> {
 impl PhaseState {
     /// Returns the latency of each operation.
     async fn run_rank(self: Arc<Self>, rank: u64) -> Result<Vec<Duration>> {
-        let client_index = rank as usize + usize::from(self.phase != MetadataPhase::Create);
-        let directory = &self.directories[client_index % self.directories.len()];
+        let directory = &self.directories[rank as usize % self.directories.len()];
         match self.phase {
             MetadataPhase::List => self.check_listing(directory).await.map(|()| Vec::new()),
             MetadataPhase::Open | MetadataPhase::Share => {
@@ -234,7 +270,7 @@ impl PhaseState {
 
     async fn run_file_operation(&self, directory: &Directory, name: &str) -> Result<()> {
         match self.phase {
-            MetadataPhase::Create => directory.create_file(name, &self.data, self.workload.should_sync).await,
+            MetadataPhase::Create => directory.create_file(name, &self.data, self.workload.create_steps).await,
             MetadataPhase::Delete => directory.remove_file(name).await,
             _ => {
                 let (size, expected_size) = (directory.get_file_size(name).await?, self.workload.file_bytes);

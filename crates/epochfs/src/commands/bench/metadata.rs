@@ -8,7 +8,7 @@ use std::time::Instant;
 
 use anyhow::{Result, ensure};
 use bytesize::ByteSize;
-use epochfs_bench::{MetadataBenchmark, MetadataPhase, MetadataReport, MetadataWorkload, Percentiles};
+use epochfs_bench::{CreateSteps, MetadataBenchmark, MetadataPhase, MetadataReport, MetadataWorkload, Percentiles};
 use serde::Serialize;
 
 use super::{PROGRESS_INTERVAL, select_target};
@@ -39,6 +39,15 @@ pub struct MetadataArguments {
     /// Call fsync on each created file before closing it
     #[arg(long)]
     fsync: bool,
+    /// Look each name up before creating it. With --fsync, a library client then sends the requests of a mount
+    #[arg(long)]
+    look_up: bool,
+    /// Give each file its size without writing to it, so that the storage servers are not involved
+    #[arg(long)]
+    sparse: bool,
+    /// Give each rank a directory of its own. The phase list needs a shared one
+    #[arg(long)]
+    directory_per_rank: bool,
     /// The phases to run, in this order
     #[arg(
         long,
@@ -79,7 +88,8 @@ impl MetadataArguments {
             rank_count,
             file_count: self.files,
             file_bytes: self.size.0,
-            should_sync: self.fsync,
+            has_rank_directories: self.directory_per_rank,
+            create_steps: CreateSteps { should_look_up: self.look_up, is_sparse: self.sparse, should_sync: self.fsync },
         };
         let start_time = Instant::now();
         let benchmark = MetadataBenchmark::connect(workload, &target).await?;
