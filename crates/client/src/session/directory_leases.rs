@@ -6,10 +6,11 @@ use std::time::Duration;
 use epochfs_protocol::Method;
 use epochfs_protocol::metadata::{
     ConfirmRecalls, GetAttributes, InodeId, LeasedResponse, MAX_PAGE_ENTRY_COUNT, MetadataError, Notification,
-    ReadDirectory, WithLeases,
+    Operation, ReadDirectory, WithLeases,
 };
 use epochfs_runtime::{Safeguard, get_boot_time, is_safeguard_enabled, spawn};
 use parking_lot::Mutex;
+use tokio::sync::{RwLock, RwLockReadGuard};
 
 use super::Session;
 use super::retention_leases::RetentionLeases;
@@ -23,7 +24,9 @@ pub(crate) struct DirectoryLeases {
     pub(super) retention_leases: Mutex<RetentionLeases>,
     pub(super) small_files: Mutex<SmallFileCache>,
     /// A session prefetches one directory at a time.
-    prefetch_mutex: tokio::sync::Mutex<()>,
+    prefetched_id: Mutex<Option<InodeId>>,
+    /// Makes that directory's pages and the session's removals in it alternate. A page that overlaps one gets no lease.
+    page_lock: RwLock<()>,
 }
 
 impl Session {
@@ -75,17 +78,30 @@ impl Session {
 
     /// Reads a directory into the cache, for as long as the session has its lease.
     fn start_prefetch(self: &Arc<Self>, inode_id: InodeId) {
-        let session = self.clone();
+        match &mut *self.directories.prefetched_id.lock() {
+            Some(_) => return,
+            prefetched_id => *prefetched_id = Some(inode_id),
+        }
+        let session = scopeguard::guard(self.clone(), |session| *session.directories.prefetched_id.lock() = None);
         spawn(async move {
-            let Ok(_prefetch_guard) = session.directories.prefetch_mutex.try_lock() else { return };
             let mut next_cookie = Some(0);
             while let Some(after_cookie) = next_cookie {
                 let query = ReadDirectory { inode_id, after_cookie, max_entry_count: MAX_PAGE_ENTRY_COUNT };
+                let _page_guard = session.directories.page_lock.write().await;
                 let Ok(page) = session.query_with_leases(query).await else { return };
                 let should_continue = !page.is_last && session.directories.cache.lock().contains_directory(inode_id);
                 next_cookie = page.entries.last().map(|entry| entry.cookie).filter(|_| should_continue);
             }
         });
+    }
+
+    /// Waits for the running page of a prefetch that `operation` would void, and delays the next with the result.
+    pub(super) async fn wait_for_prefetched_page(&self, operation: &Operation) -> Option<RwLockReadGuard<'_, ()>> {
+        let Operation::Unlink(entry, _) = operation else { return None };
+        if *self.directories.prefetched_id.lock() != Some(entry.parent_id) {
+            return None;
+        }
+        Some(self.directories.page_lock.read().await)
     }
 
     /// Applies the recalls of read leases among `notifications` in their order, and confirms them together.

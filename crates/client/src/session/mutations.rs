@@ -74,8 +74,10 @@ impl Session {
     pub async fn send_mutation(&self, operation: Operation) -> Result<(Outcome, RequestGuard<'_>), Error> {
         let is_withdrawable = is_withdrawable(&operation);
         let _wait = self.waits.select_meter(&operation).begin_wait();
-        let acquisition = self.slot_permits.acquire_permit(&operation);
-        let (mut permit, _file_permit) =
+        let acquisition = async {
+            (self.wait_for_prefetched_page(&operation).await, self.slot_permits.acquire_permit(&operation).await)
+        };
+        let (_page_guard, (mut permit, _file_permit)) =
             if is_withdrawable { run_until_withdrawn(acquisition).await? } else { acquisition.await };
         let changed_ids = operation.list_changed_inodes();
         self.directories.cache.lock().begin_mutation(&changed_ids);
