@@ -37,11 +37,6 @@ pub(super) fn is_batchable(operation: &Operation) -> bool {
     )
 }
 
-/// Returns whether `operation` only releases a handle, for which a mount's caller does not wait.
-fn is_release(operation: &Operation) -> bool {
-    matches!(operation, Operation::Close { commit: None, .. })
-}
-
 /// What ends the wait of a queued mutation.
 enum Wakeup {
     Result(Result<Outcome, Error>),
@@ -72,7 +67,8 @@ impl Queue {
         }
         self.in_flight_count += 1;
         let batch = Vec::from_iter(self.mutations.drain(..self.mutations.len().min(MAX_BATCH_MUTATION_COUNT)));
-        self.urgent_count -= batch.iter().filter(|queued| !is_release(&queued.item.0.operation)).count();
+        self.urgent_count -=
+            batch.iter().filter(|queued| queued.item.0.operation.get_released_handle().is_none()).count();
         Some(batch)
     }
 }
@@ -112,7 +108,7 @@ impl MutationBatches {
     ) -> Result<Outcome, Error> {
         let (sender, receiver) = oneshot::channel();
         self.update_queue(|queue| {
-            queue.urgent_count += usize::from(!is_release(&request.operation));
+            queue.urgent_count += usize::from(request.operation.get_released_handle().is_none());
             queue.mutations.push_back(QueuedMutation { item: (request, deadline), sender });
         });
         let (batch, senders, guard) = match receiver.await.map_err(|_| MetadataError::Pending)? {

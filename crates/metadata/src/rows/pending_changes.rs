@@ -23,6 +23,8 @@ pub(super) struct PendingChanges {
     total_bytes: usize,
     /// `total_bytes` after the last compaction.
     compacted_bytes: usize,
+    /// The length of the last taken record. The next one starts with that capacity, which saves copying it as it grows.
+    last_record_bytes: usize,
 }
 
 impl PendingChanges {
@@ -37,12 +39,13 @@ impl PendingChanges {
     /// Returns the journal records, of which there is at least one.
     pub fn take_records(&mut self) -> Vec<Vec<u8>> {
         let records = std::mem::take(self).records;
+        self.last_record_bytes = records.last().map_or(0, Vec::len);
         if records.is_empty() { vec![Vec::new()] } else { records }
     }
 
     fn append_change(&mut self, key: Key, value: Option<&[u8]>) {
         if self.records.last().is_none_or(|record| record.len() >= TARGET_RECORD_BYTES) {
-            self.records.push(Vec::new());
+            self.records.push(Vec::with_capacity(self.last_record_bytes));
         }
         let record = self.records.last_mut().expect("a record was added");
         let old_bytes = record.len();

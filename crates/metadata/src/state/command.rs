@@ -7,7 +7,7 @@ use epochfs_protocol::metadata::{
     OpenSession, Outcome, Timestamp,
 };
 use epochfs_protocol::storage::WriteSummary;
-use epochfs_types::{Epoch, FeatureVersion, SessionId};
+use epochfs_types::{Epoch, FeatureVersion, RequestId, SessionId};
 use serde::{Deserialize, Serialize};
 
 use super::{NameHash, Part};
@@ -104,6 +104,8 @@ pub enum Change {
     CountQuotas,
     /// Like the operation, for the leader's own pass.
     PurgeFiles(Box<epochfs_protocol::metadata::PurgeBatch>),
+    /// A session's `Close` requests without a commit, each as a file and a handle. It needs feature version 4.
+    ReleaseHandles(SessionId, Vec<(InodeId, RequestId)>),
 }
 
 /// The leader's options that affect the results of changes.

@@ -14,7 +14,7 @@ use super::inode::Inode;
 use super::keys::RowKind;
 use super::mutation::Caller;
 use super::open_file::{FileStatus, Handle, Holder, OpenFile, SessionLease, Summary};
-use super::{Event, State, StateResult, Topic, require};
+use super::{Event, Failure, State, StateResult, Topic, require};
 
 const MAX_OPEN_FILE_COUNT: usize = 1 << 20;
 const MAX_FILE_HANDLE_COUNT: usize = 1 << 14;
@@ -316,6 +316,22 @@ impl State {
         self.get_handle(inode_id, session_id, handle_id)?;
         self.commit_size(inode_id, session_id, commit)?;
         self.update_holder(inode_id, session_id, |holder| holder.handles.retain(|handle| handle.id != handle_id))
+    }
+
+    /// Closes those of `handles` that exist. No handle ID is used twice, so a repetition has no effect.
+    pub(super) fn release_handles(
+        &mut self,
+        session_id: SessionId,
+        handles: &[(InodeId, RequestId)],
+    ) -> StateResult<()> {
+        self.check_session(session_id)?;
+        for &(inode_id, handle_id) in handles {
+            match self.close_handle(inode_id, session_id, handle_id, None) {
+                Err(Failure::Refused(MetadataError::BadHandle)) => record_coverage("handle: release repeated"),
+                result => result?,
+            }
+        }
+        Ok(())
     }
 
     pub(super) fn return_lease(

@@ -279,6 +279,7 @@ impl State {
             Change::ReattachTree(root_id) => self.reattach_tree(root_id)?,
             Change::CountQuotas => self.continue_recounts(),
             Change::PurgeFiles(batch) => self.purge_files(&batch)?,
+            Change::ReleaseHandles(session_id, handles) => self.release_handles(session_id, &handles)?,
             Change::RetireDataIds => self.header.last_retired_id = self.header.last_id,
             Change::CommitEndOffset { inode_id, end_offset } => self.commit_end_offset(inode_id, end_offset)?,
             Change::SetUsedSize { inode_id, contents, used_size } => self.set_used_size(inode_id, contents, used_size),

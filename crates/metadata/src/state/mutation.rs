@@ -95,6 +95,11 @@ pub fn check_request_limits(request: &Mutate) -> Result<usize, MetadataError> {
 impl State {
     pub(super) fn apply_mutation(&mut self, request: Mutate, end_offset: Option<EndOffset>) -> StateResult<Applied> {
         let Mutate { session_id, slot, request_id, operation } = request;
+        if let Some(handle) = operation.get_released_handle()
+            && self.get_feature_version() >= FeatureVersion::V4
+        {
+            return self.release_handles(session_id, &[handle]).map(|()| Applied::Complete(Outcome::Done));
+        }
         self.check_session(session_id)?;
         let slot_key = RowKind::Slot.get_key(session_id.0, slot.into());
         // The row starts with the request ID, so a new request does not decode the stored result.

@@ -19,6 +19,13 @@ impl State {
     pub(super) fn prefetch_changes(&self, changes: &[Change]) {
         let (mut existing_keys, mut new_keys, mut handles) = (Vec::new(), Vec::new(), Vec::new());
         for change in changes {
+            if let Change::ReleaseHandles(session_id, released_handles) = change {
+                for (inode_id, _) in released_handles {
+                    existing_keys.push(RowKind::Holder.get_key(inode_id.0, session_id.0));
+                    existing_keys.push(RowKind::FileStatus.get_key(inode_id.0, 0));
+                    handles.push((*inode_id, *session_id));
+                }
+            }
             let Change::Mutate { request: Mutate { session_id, slot, operation, .. }, .. } = change else { continue };
             existing_keys.push(RowKind::Slot.get_key(session_id.0, (*slot).into()));
             match operation {

@@ -124,6 +124,8 @@ pub enum Operation {
         commit: SizeCommit,
     },
     /// Commits, and closes a handle. Before its last `Exclusive` or writing handle closes, a client saves all writes.
+    ///
+    /// From feature version 4, one without a commit leaves its slot unchanged, and succeeds if the handle is closed.
     Close {
         /// The file.
         inode_id: InodeId,
@@ -367,6 +369,13 @@ pub enum Operation {
     },
     /// Waits until the sessions have reported their reads, and removes unused files.
     PurgeFiles(Box<super::PurgeBatch>),
+}
+
+impl Operation {
+    /// Returns the file and the handle, if the operation only closes that handle. No caller on a mount waits for it.
+    pub fn get_released_handle(&self) -> Option<(InodeId, RequestId)> {
+        if let Self::Close { inode_id, handle_id, commit: None } = *self { Some((inode_id, handle_id)) } else { None }
+    }
 }
 
 /// The result of an [`Operation`].

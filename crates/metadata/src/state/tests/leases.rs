@@ -149,3 +149,22 @@ fn deletion_log_reports_skipped_entries_and_only_deleted_data_is_found() {
     let candidates = [&data_ids[..], &[epochfs_types::DataId(data_ids[69].0 + 1)]].concat();
     assert_eq!(fixture.state.find_deleted_data(&candidates).unwrap().data_ids, data_ids[..69]);
 }
+
+#[test]
+fn repeated_release_leaves_later_handles_open() {
+    let mut fixture = Fixture::new();
+    fixture.apply(Change::RaiseFeatureVersion(FeatureVersion::V4)).unwrap();
+    let session_id = fixture.open_session();
+    let handles = ["first", "second"].map(|name| fixture.open_file(session_id, name, Access::Write));
+    let release = Change::ReleaseHandles(session_id, handles.map(|old| (old.inode_id, old.opened.handle_id)).into());
+    assert_eq!(fixture.apply(release.clone()), Ok(Applied::Done));
+    let later_handle = fixture.open_file(session_id, "first", Access::Write);
+    assert_eq!(fixture.apply(release.clone()), Ok(Applied::Done));
+    fixture.close_file(handles[0], None);
+    assert!(fixture.complete_open(later_handle).is_some());
+    assert_eq!(handles.map(|handle| fixture.state.count_file_holders(handle.inode_id)), [1, 0]);
+
+    // The eviction must still find the handles, to trim their files.
+    fixture.apply(Change::StartEviction(session_id)).unwrap();
+    assert_eq!(fixture.apply(release), Err(MetadataError::SessionEnded));
+}
