@@ -54,6 +54,15 @@ impl AttributeCache {
         self.directories.lock().get(&inode_id).filter(|entry| is_valid(entry)).map(|(attributes, _)| *attributes)
     }
 
+    /// Returns the newest attributes of a directory, if they were recorded after `start_time`.
+    pub fn find_directory_since(&self, inode_id: InodeId, start_time: Instant) -> Option<Attributes> {
+        self.directories
+            .lock()
+            .get(&inode_id)
+            .filter(|(_, time)| *time >= start_time)
+            .map(|(attributes, _)| *attributes)
+    }
+
     pub fn record_lookup(&self, attributes: &Attributes, thread_id: u32) {
         if attributes.file_type == FileType::Regular {
             insert_entry(&self.looked_up_files, thread_id, attributes, |_| true);

@@ -161,6 +161,16 @@ impl MountState {
         Ok(self.paths.finish_prefetch(thread_id, prefetch, results))
     }
 
+    /// Returns the attributes for a permission check of `directory_id`, if the call of `thread_id` has already fetched them.
+    ///
+    /// A create makes such a check under the directory's lock, where a query would delay all other creates of the mount.
+    pub fn find_prefetched_directory(&self, directory_id: InodeId, thread_id: u32) -> Option<Attributes> {
+        let (call, start_time) = self.paths.find_waiting_call(thread_id, directory_id)?;
+        let directory = self.attribute_cache.find_directory_since(directory_id, start_time)?;
+        (call.only_checks_permissions() && self.inspector.find_system_call(thread_id) == Some(call))
+            .then_some(directory)
+    }
+
     /// Returns the attributes of `directory_id` if `caller` checks it on the way to a create, and prepares its lookups.
     pub async fn prepare_create(&self, directory_id: InodeId, caller: Caller) -> Option<KernelAttributes> {
         let Caller { thread_id, user_id, .. } = caller;

@@ -12,7 +12,7 @@ use epochfs_client::metadata::{Attributes, InodeId, MAX_NAME_BYTES, Name};
 use parking_lot::Mutex;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
-use crate::caller::PathCall;
+use crate::caller::{PathCall, SystemCall};
 
 /// Results that their call has not used, because it failed earlier, are dropped after this time.
 const RESULT_LIFETIME: Duration = Duration::from_secs(1);
@@ -66,6 +66,14 @@ impl PathPrefetcher {
 
     pub fn has_results(&self, thread_id: u32) -> bool {
         self.prefetches_by_thread_id.lock().contains_key(&thread_id)
+    }
+
+    /// Returns the call of `thread_id` and the start of its prefetch, if its next lookup is a prefetched one in `directory_id`.
+    pub fn find_waiting_call(&self, thread_id: u32, directory_id: InodeId) -> Option<(SystemCall, Instant)> {
+        let prefetches = self.prefetches_by_thread_id.lock();
+        let Prefetch { call, start_time, parent_id, .. } = prefetches.get(&thread_id)?;
+        (*parent_id == directory_id && start_time.elapsed() < RESULT_LIFETIME)
+            .then_some((call.system_call, *start_time))
     }
 
     /// Returns the lookups to send, if the path of `call` continues after `name`.
@@ -208,6 +216,16 @@ mod tests {
         assert!(plan_prefetch("./file", DIRECTORY.inode_id).is_none());
         let call = PathCall::new("./file");
         assert_eq!(prefetcher.take_result(THREAD_ID, Some(&call), DIRECTORY.inode_id, b"file"), Some(None));
+    }
+
+    #[test]
+    fn call_waits_in_a_directory_only_until_its_lookup_there() {
+        let (prefetcher, call) = prefetch_path();
+        let find_call = |thread_id, directory_id| prefetcher.find_waiting_call(thread_id, directory_id).unzip().0;
+        assert_eq!(find_call(THREAD_ID, DIRECTORY.inode_id), Some(call.system_call));
+        assert_eq!([find_call(8, DIRECTORY.inode_id), find_call(THREAD_ID, InodeId::ROOT)], [None, None]);
+        prefetcher.take_result(THREAD_ID, Some(&call), DIRECTORY.inode_id, b"file");
+        assert_eq!(find_call(THREAD_ID, DIRECTORY.inode_id), None);
     }
 
     #[test]
