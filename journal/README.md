@@ -86,6 +86,7 @@ describes the present, and [known issues](../docs/known-issues.md) lists the bug
 - [The size fence](design/size-fence.md)
 - [Consent before a recovery step can lose data](design/skipped-logs.md)
 - [Slow connections](design/slow-connections.md)
+- [Spares relieve a slow holder](design/slow-holders.md)
 - [Admitting writes to a pool that is nearly full](design/space-admission.md)
 - [Servers whose disks hang](design/stalled-disks.md)
 - [The store's layout and I/O](design/store.md)

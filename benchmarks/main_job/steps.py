@@ -38,12 +38,14 @@ class StepRunner:
         (directory / self.host.name).touch()
         if self.get_host_index() == 0:
             wait_until(lambda: len(os.listdir(directory)) == self.host_count, f"{self.host_count} hosts at {name}")
-            servers = self.host.list_servers("active")
-            # The target of a link needs no storage server, and appears atomically.
-            start_path.symlink_to(json.dumps({"time": time.time() + self.preparation_seconds, "servers": servers}))
+            server_mask = sum(1 << index for index in self.host.list_servers("active"))
+            # The target of a link needs no storage server and appears atomically, but has at most 4,095 bytes.
+            start_path.symlink_to(f"{time.time() + self.preparation_seconds} {server_mask}")
         wait_until(start_path.is_symlink, str(start_path))
-        start: dict[str, Any] = json.loads(os.readlink(start_path))
-        return start
+        start_time, mask_text = os.readlink(start_path).split()
+        server_mask = int(mask_text)
+        servers = [index for index in range(server_mask.bit_length()) if server_mask >> index & 1]
+        return {"time": float(start_time), "servers": servers}
 
     def run_step(self, step: str) -> None:
         action, label, *parameters = step.split(":")

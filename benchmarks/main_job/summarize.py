@@ -18,7 +18,7 @@ METRICS_MARGIN_SECONDS = 1.7
 HOST_GROUPS = {"client": "process:mount", "server": "process:storage", "service": "process:metadata"}
 PROCESS_CLASSES = ["mount", "benchmark", "storage", "metadata", "map", "other", "kernel", "sampler"]
 EVENT_COUNTERS = re.compile(
-    r"tcp:(Retrans|TCPT|Listen|Passive)|client_(stale|resent|replaced|spare|coding_f|coded_b|written|decoded)"
+    r"tcp:(Retrans|TCPT|Listen|Passive)|client_(stale|resent|replaced|spare|diverted|coding_f|coded_b|written|decoded)"
     r"|storage_(stale|relayed|claim|converted|backfill_moved|rebuilt|tail|client_read|directory_syncs)"
     r"|metadata_(size_q|claim|grantor|invalidation|timed|trunc)"
 )

@@ -65,3 +65,47 @@ The rest of each machine's time was withheld by its host. The drain of the first
 **The last mounts waited for one slower server machine.** They were spread over the client machines, whose first mounts had finished after 9 to 16 s. After 90% of the mounts had
 finished, one server machine still received 659 MiB (497 MiB in the replacement), while its host withheld 44% (65%) of its time. Placement gives a slow server the same share as any other.
 In the verifications, and with slabs, the last mounts were on the client machines with the most withheld time, 57 to 70%.
+
+## Growth from 12 to 48 servers
+
+The same commit, with each server on its own machine of 2 vCPUs, and one client machine of 4 vCPUs with 20 mounts for each server. A mount has 2 ranks and
+writes 32 MiB. Cells are the seconds until the last mount had finished, one for each run. No verified byte was wrong.
+
+| | 12 servers, 240 mounts | 48 servers, 960 mounts | Growth, of the linear one |
+|---|---|---|---|
+| Plain TCP | 5.7; 6.5 with two connections at once | 7.5, 8.8 | 65 to 76% |
+| File per rank, on new connections | 11.8 | 15.9 | 74% |
+| File per rank | 8.3, 8.4 | 9.5, 11.4, 13.6 | 73% for the median |
+| Its rate, of the best of plain TCP | 69% | 66% for the median; 55 to 79% | |
+| Slabs | 16.1 | 16.1 | 100% |
+| File per rank; slabs, with a replacement of 3 servers after 2 s | | 13.3; 19.4 | |
+| The end of those drains, from their start | | 29; 71 | |
+| File per rank, with one server's power loss after 2.2 s | | 9.9 | |
+
+Throughput grows as plain TCP does, and misses the goal of 85% of it. A replacement cost 17% and 20%, and the power loss nothing; both are within the
+spread of the quiet runs. Slabs take 1.4 to 1.9 times as long as files: they need 360,000 puts and 61,000 commits instead of 80,000 and 7,800, and the servers' cores are then 74% busy.
+
+## Attempts on the network's tail
+
+- *A limit of 1 s on TCP's retransmission timeout* (`net.ipv4.tcp_rto_max_ms`, on the clients), alternated with the default on 48 servers. The long tails were 0.8, 0.5, 0.4 and 0.2 s,
+  against 3.3, 0.4, 8.6 and 1.3 s, and the median mount did not change. On the servers, it gave restart reads of 5.5 to 10.1 s, against 6.2 to 14.7 s earlier, without alternation.
+  The program could set it for each socket from Linux 6.15. I left it out: without backoff, 240,000 stalled connections would retransmit 14 GB/s on this network, more
+  than it delivers, and I have not measured that size with it.
+- *CUBIC instead of BBR* gave plain TCP 14.7 s instead of 13.8 s on 12 servers, in one run each.
+- *A window over all of a client's puts* was my first idea, because plain TCP needed 39 s without one and 14 s with it. On those 12 servers, epochfs took 13.9 to 18.8 s without a window:
+  its spares and new connections already remove that tail. I did not build it.
+- *TLS resumption* was the earlier guess for the first checkpoint. That one takes 3.4 to 4.5 s longer here, which at the full size is paid once, and not in proportion to the data.
+  I did not build it.
+
+## 1,000 servers
+
+The question was how long the sessions take to connect to 1,000 servers, and how long an epoch stalls writes there. The leader's 20,000 descriptors allowed 15,000 mounts.
+They ran on 50 machines, and the servers on 32, with 8 vCPUs each. This is one run, of the same commit.
+
+| | Result | Goal |
+|---|---|---|
+| All mounts start at once, and are mounted: half / 90% / the last | 9.2 / 12.2 / 19.6 s | 30 s |
+| A write of 4 KiB with `fdatasync`, by ten mounts while the others are idle: median; longest | 89 ms; 0.54 s | |
+| The longest one when 20 servers are replaced, in 9 epochs | 2.6 s | 1 s |
+
+A checkpoint of all those mounts did not run, because the harness's barrier could not name 1,000 servers. I have not profiled the stall.

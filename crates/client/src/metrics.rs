@@ -29,6 +29,7 @@ impl Collector for ClientCollector {
             ("client_written_bytes", "Bytes that were saved", statistics.written_bytes),
             ("client_coded_bytes", "Bytes that were saved as coded writes", statistics.coded_bytes),
             ("client_spare_puts", "Fragments that were sent to a spare", statistics.spare_put_count),
+            ("client_diverted_puts", "Fragments that avoided a slow holder", statistics.diverted_put_count),
             ("client_coding_fallbacks", "Coded writes that were replicated instead", statistics.coding_fallback_count),
             ("client_decoded_reads", "Reads of coded extents that needed parity", statistics.decoded_read_count),
             ("client_read_bytes", "Bytes that storage servers returned", statistics.read_bytes),

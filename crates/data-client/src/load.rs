@@ -2,6 +2,8 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -56,6 +58,8 @@ pub(crate) struct ServerLoad {
     /// Publishes [`Lane::get_repeated_indexes`].
     repeated_indexes: watch::Sender<[Range<u64>; LANE_COUNT]>,
     put_window: PayloadWindow,
+    /// The bytes of the unconfirmed puts, including those that wait for the window.
+    put_backlog_bytes: AtomicU64,
     /// Whether its last fragment read was answered, and when that became known.
     last_fragment_read: Mutex<Option<(bool, Instant)>>,
     write_window: PayloadWindow,
@@ -72,12 +76,25 @@ pub(crate) struct LaneReservation {
     pub is_answered: bool,
 }
 
+/// Counts a put toward its holder's backlog until it is dropped.
+pub(crate) struct PendingPut {
+    load: Arc<ServerLoad>,
+    byte_count: u64,
+}
+
+impl Drop for PendingPut {
+    fn drop(&mut self) {
+        self.load.put_backlog_bytes.fetch_sub(self.byte_count, Relaxed);
+    }
+}
+
 impl Default for ServerLoad {
     fn default() -> Self {
         Self {
             lanes: Mutex::new(std::array::from_fn(|_| Lane::new(Instant::now()))),
             repeated_indexes: watch::Sender::default(),
             put_window: PayloadWindow::new(PUT_WINDOW_BYTES),
+            put_backlog_bytes: AtomicU64::new(0),
             last_fragment_read: Mutex::default(),
             write_window: PayloadWindow::new(WRITE_WINDOW_BYTES),
             truncation_window: Arc::new(Semaphore::new(TRUNCATION_WINDOW_RECORD_COUNT)),
@@ -114,6 +131,15 @@ impl ServerLoad {
         self.last_fragment_read
             .lock()
             .is_some_and(|(is_answered, time)| !is_answered && time.elapsed() < SLOW_HOLDER_MEMORY)
+    }
+
+    pub fn get_put_backlog_bytes(&self) -> u64 {
+        self.put_backlog_bytes.load(Relaxed)
+    }
+
+    pub fn add_pending_put(self: Arc<Self>, byte_count: u64) -> PendingPut {
+        self.put_backlog_bytes.fetch_add(byte_count, Relaxed);
+        PendingPut { load: self, byte_count }
     }
 
     /// Returns the time since which puts have waited without any reply.

@@ -21,6 +21,8 @@ pub struct Statistics {
     pub coded_bytes: u64,
     /// Fragments that were sent to a spare instead of their holder.
     pub spare_put_count: u64,
+    /// Fragments whose first put went to a spare, because their holder was far behind the others.
+    pub diverted_put_count: u64,
     /// Writes that were encoded, and then replicated.
     pub coding_fallback_count: u64,
     /// Reads of coded extents that needed parity.

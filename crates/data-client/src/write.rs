@@ -2,6 +2,7 @@
 
 mod coded;
 mod data;
+mod holder_choice;
 mod ordering;
 mod put;
 mod range_lock;

@@ -73,6 +73,8 @@ pub enum Safeguard {
     CommitFence,
     /// A client waits for a server that reports its queue, and opens no other connection to it.
     QueueReport,
+    /// A client sends new fragments to spares instead of a holder that is far behind the others.
+    SlowHolderRelief,
     /// A primary copies the descriptors of its gaps before it releases, converts or reports.
     PrimaryReadiness,
     /// A descriptor is live until the records that supersede it are durable.

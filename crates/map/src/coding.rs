@@ -188,6 +188,12 @@ impl HolderPlacement {
         self.intervals.iter().any(|interval| interval.server_id == server_id)
     }
 
+    /// Returns the weight of `server_id`, or 0 if it is not eligible.
+    pub fn get_weight(&self, server_id: ServerId) -> u64 {
+        let Some(index) = self.intervals.iter().position(|interval| interval.server_id == server_id) else { return 0 };
+        self.intervals[index].end - index.checked_sub(1).map_or(0, |previous| self.intervals[previous].end)
+    }
+
     fn get_ring(&self, layout: &Layout, offset: u64) -> &[Interval] {
         let run_index = offset / u64::from(layout.stripe_size_bytes) / STRIPES_PER_RING;
         // The other uses of the hash depend on its remainders and on its highest bits.
@@ -214,7 +220,36 @@ impl HolderPlacement {
     ///
     /// It is one of the next two after that holder, so that few distinct sets of holders exist.
     pub fn select_spare(&self, layout: &Layout, offset: u64, holders: &[ServerId], index: usize) -> Option<ServerId> {
-        let ring = self.get_ring(layout, offset);
+        let stripe = offset / u64::from(layout.stripe_size_bytes);
+        let spares = self.iter_spares(layout, offset, holders, index)?;
+        spares.take(1 + (stripe % 2) as usize).last().map(|spare| spare.server_id)
+    }
+
+    /// Returns the servers that can take the fragment of a slow `holders[index]`: the next two spares, and the next one
+    /// outside its failure domain, whose servers can be slow together.
+    pub fn list_relieving_spares(
+        &self,
+        layout: &Layout,
+        offset: u64,
+        holders: &[ServerId],
+        index: usize,
+    ) -> Vec<ServerId> {
+        let Some(spares) = self.iter_spares(layout, offset, holders, index) else { return Vec::new() };
+        let holder = self.intervals.iter().find(|interval| interval.server_id == holders[index]);
+        let foreign_spare =
+            spares.clone().find(|spare| holder.is_none_or(|holder| holder.domain_index != spare.domain_index));
+        spares.take(2).chain(foreign_spare).map(|spare| spare.server_id).collect()
+    }
+
+    /// Returns the servers after `holders[index]` in its ring that are outside the other holders' failure domains.
+    fn iter_spares(
+        &self,
+        layout: &Layout,
+        offset: u64,
+        holders: &[ServerId],
+        index: usize,
+    ) -> Option<impl Iterator<Item = &Interval> + Clone> {
+        let (ring, holder_id) = (self.get_ring(layout, offset), holders[index]);
         let find_position = |holder: &ServerId| ring.iter().position(|interval| interval.server_id == *holder);
         let mut positions = Vec::from_iter(holders.iter().map(find_position));
         // The holders are in cyclic order, so the preceding one stands in for one that is no longer eligible.
@@ -223,10 +258,9 @@ impl HolderPlacement {
         positions.pop();
         let used_domains = Vec::from_iter(positions.iter().flatten().map(|position| ring[*position].domain_index));
         let candidates = ring.iter().cycle().skip(start + 1).take(ring.len());
-        let spares =
-            candidates.filter(|spare| spare.server_id != holders[index] && !used_domains.contains(&spare.domain_index));
-        let stripe = offset / u64::from(layout.stripe_size_bytes);
-        spares.take(1 + (stripe % 2) as usize).last().map(|spare| spare.server_id)
+        Some(
+            candidates.filter(move |spare| spare.server_id != holder_id && !used_domains.contains(&spare.domain_index)),
+        )
     }
 }
 

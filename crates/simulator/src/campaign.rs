@@ -29,6 +29,7 @@ pub const SAFEGUARDS: &[Safeguard] = &[
     Safeguard::DirectoryWatermark,
     Safeguard::SectorPadding,
     Safeguard::QueueReport,
+    Safeguard::SlowHolderRelief,
     Safeguard::YieldLimit,
     Safeguard::HeaderCopy,
     Safeguard::Deduplication,

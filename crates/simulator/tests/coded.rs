@@ -19,6 +19,11 @@ fn missing_queue_report_is_detected() {
 }
 
 #[test]
+fn missing_slow_holder_relief_is_detected() {
+    require_failure(Safeguard::SlowHolderRelief, "checkpoint_with_a_slow_holder", "unrelieved holder");
+}
+
+#[test]
 fn missing_receipt_epoch_is_detected() {
     require_failure(Safeguard::ReceiptEpoch, "commit_of_released_fragments", "late commit");
 }

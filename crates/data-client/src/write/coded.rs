@@ -15,6 +15,7 @@ use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep_until};
 
 use super::PendingWrite;
+use super::holder_choice::replace_slow_holders;
 use super::put::Put;
 use crate::client::OVERDUE_DELAY;
 use crate::error::Failure;
@@ -77,6 +78,12 @@ impl CodedWrite {
         let initial_map = client.shared.routing.get_map();
         let mut holder_ids = initial_map.placement.select_holders(&layout, offset)?;
         holder_ids.truncate(max_width);
+        if is_safeguard_enabled(Safeguard::SlowHolderRelief) {
+            let get_backlog_bytes = |server_id| client.get_load(server_id).get_put_backlog_bytes();
+            let count =
+                replace_slow_holders(&initial_map.placement, (&layout, offset), &mut holder_ids, get_backlog_bytes);
+            client.update_statistics(|statistics| statistics.diverted_put_count += count);
+        }
         let fragments = encode_payload(ranges, chunks, holder_ids.len()).into();
         let (ranges, receipts, commit_time) = (ranges.clone(), Vec::new(), SystemTime::UNIX_EPOCH);
         Some(Self {

@@ -44,6 +44,7 @@ impl Put<'_> {
             true => (fragment.checksums.clone(), Payload::from_iter(fragment.chunks.iter().cloned())),
             false => Default::default(),
         };
+        let _pending_put = client.get_load(server_id).add_pending_put(payload.len() as u64);
         let _window = client.acquire_window((server_id, LaneKind::Put), payload.len() as u64).await;
         // A renewal must not wait behind payloads, or its epoch could be stale again.
         let kind = if has_payload { LaneKind::Put } else { LaneKind::Write };
