@@ -116,7 +116,7 @@ impl HeartbeatSender {
             },
             unreachable_peers,
             written_bytes: self.node.pacer.get_written_bytes(),
-            load: self.node.pacer.get_own_load(),
+            load: self.node.pacer.get_own_load(metrics.backfill_remaining_bytes.get().max(0) as u64),
             peer_latencies,
             stall,
             inactive_disks,

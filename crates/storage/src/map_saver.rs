@@ -15,6 +15,7 @@ use tokio::time::{sleep, timeout};
 use crate::failure_log::FailureLog;
 use crate::group::StoredReplica;
 use crate::map_file::MapFile;
+use crate::pacer::Pacer;
 
 /// A server whose disk is slow, hung or full must still follow the map. A restore detects what it has not saved.
 const SAVE_TIMEOUT: Duration = Duration::from_millis(250);
@@ -68,7 +69,9 @@ impl MapSaver {
         }
     }
 
-    pub async fn save_maps(self: Arc<Self>) {
+    /// All servers' files are full at the same revision, and a replacement writes three times the map. It therefore
+    /// waits for the end of a burst of client writes.
+    pub async fn save_maps(&self, pacer: &Pacer) {
         let (mut open_files, failure_log) = (BTreeMap::<usize, MapFile>::new(), FailureLog::default());
         let mut directory_changes = self.store.watch_directories();
         loop {
@@ -76,6 +79,10 @@ impl MapSaver {
                 biased;
                 () = self.changed.notified() => {}
                 _ = directory_changes.changed(), if !open_files.is_empty() => {}
+                () = pacer.wait_until_idle(), if open_files.values().any(MapFile::is_full) => {}
+            }
+            if !pacer.is_busy() {
+                open_files.retain(|_, file| !file.is_full());
             }
             let disks = self.store.list_index_disks();
             let results =
@@ -99,7 +106,6 @@ impl MapSaver {
 
     /// Returns `None` if `disk` has failed.
     async fn save_map(&self, disk: &IndexDisk, file: Option<MapFile>) -> Option<std::io::Result<MapFile>> {
-        let file = file.filter(|file| !file.is_full());
         let delta = self.map.lock().compute_delta(file.as_ref().map_or(Revision(0), MapFile::get_revision));
         let save_delta = move |disk: &dyn epochfs_runtime::Disk| match file {
             Some(file) if file.get_revision() == delta.revision => Ok(file),

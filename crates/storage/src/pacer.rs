@@ -241,9 +241,11 @@ impl Pacer {
         self.state.lock().written_bytes
     }
 
-    pub fn get_own_load(&self) -> Load {
+    /// `backfill_bytes` is what backfill has yet to receive. Descriptors and reports load no disk, and delay nothing.
+    pub fn get_own_load(&self, backfill_bytes: u64) -> Load {
         let state = &mut *self.state.lock();
-        state.load.sample_own_load(state.progress[Activity::Backfill as usize].is_some(), Instant::now())
+        let has_missing_data = backfill_bytes > 0 && state.progress[Activity::Backfill as usize].is_some();
+        state.load.sample_own_load(has_missing_data, Instant::now())
     }
 
     pub fn set_pool_load(&self, load: Load) {
@@ -272,9 +274,14 @@ impl Pacer {
         }
     }
 
+    /// Returns whether clients write a burst to this server.
+    pub fn is_busy(&self) -> bool {
+        self.state.lock().is_busy(Instant::now())
+    }
+
     /// Waits for the end of a burst of client writes.
     pub async fn wait_until_idle(&self) {
-        while self.state.lock().is_busy(Instant::now()) {
+        while self.is_busy() {
             sleep(POLL_INTERVAL).await;
         }
     }
@@ -377,7 +384,7 @@ impl Pacer {
     /// Returns `None` if clients have started to write meanwhile.
     async fn enter_window<'a>(&'a self, window: &'a Window, bytes: u64) -> Option<DiskPermit<'a>> {
         let permit = window.acquire_permit(bytes, Origin::default).await;
-        (!self.state.lock().is_busy(Instant::now())).then_some(DiskPermit { pacer: self, permit: Some(permit) })
+        (!self.is_busy()).then_some(DiskPermit { pacer: self, permit: Some(permit) })
     }
 }
 
