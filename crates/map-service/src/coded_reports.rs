@@ -38,6 +38,7 @@ pub struct CodedSummary {
     pub permanent_bytes: u64,
     pub due_bytes: u64,
     pub requested_bytes: u64,
+    pub blocked_move_bytes: u64,
     /// Bytes that a repair or a drain converts, each of which is written three times. A rebuilt byte counts as a third.
     pub migration_bytes: u64,
     pub inactive_holder_bytes: BTreeMap<ServerId, u64>,
@@ -151,6 +152,7 @@ impl CodedSummary {
         self.discarded_groups.extend(report.has_discarded_extent.then_some(report.group));
         add_bytes(&mut self.coded_bytes, report.coded_bytes);
         add_bytes(&mut self.permanent_bytes, report.permanent_bytes);
+        add_bytes(&mut self.blocked_move_bytes, report.blocked_move_bytes);
         add_bytes(&mut self.due_bytes, report.due_bytes);
         add_bytes(&mut self.requested_bytes, report.requested_bytes);
         let mut migration_bytes = if report.has_shared_domain { report.due_bytes } else { report.degraded_bytes };

@@ -336,6 +336,9 @@ pub struct CodedGroupReport {
     /// Bytes of the descriptors whose files keep their fragments for life.
     #[serde(with = "epochfs_types::since_v4")]
     pub permanent_bytes: u64,
+    /// Bytes of the fragments that must move, and for which the last attempt has found no server with space.
+    #[serde(with = "epochfs_types::since_v4")]
+    pub blocked_move_bytes: u64,
 }
 
 /// Sets the fields of [`CodingSettings`] that are `Some`.

@@ -70,6 +70,8 @@ struct ExtentState {
     spare_ids: BTreeMap<usize, ServerId>,
     failed_conversion_count: u32,
     last_failure_time: Duration,
+    /// Whether the last attempt has found no spare with space.
+    lacks_spare: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -67,6 +67,7 @@ pub(super) fn diagnose_coded_data(
     let diagnoses = [
         diagnose_damaged_files(state, coded),
         diagnose_blocked_drains(state, coded),
+        diagnose_blocked_moves(state, coded),
         diagnose_degraded_extents(coded),
         diagnose_shared_domains(coded),
         diagnose_corrupt_fragments(state),
@@ -101,6 +102,22 @@ fn diagnose_blocked_drains(state: &MapState, coded: &CodedSummary) -> Option<Dia
         remedy:
             "Recover or delete the files that `epochfs locate --damaged` lists, or run `epochfs discard-lost-data`."
                 .to_owned(),
+        server_names,
+    })
+}
+
+fn diagnose_blocked_moves(state: &MapState, coded: &CodedSummary) -> Option<Diagnosis> {
+    let is_draining = |id: &&ServerId| state.map.servers.get(id).is_some_and(|row| row.state == ServerState::Draining);
+    let server_names = state.list_server_names(coded.inactive_holder_bytes.keys().filter(is_draining));
+    (coded.blocked_move_bytes > 0 && !server_names.is_empty()).then(|| Diagnosis {
+        kind: DiagnosisKind::DrainBlocked,
+        message: format!(
+            "The drain of {} waits for space for {} of fragments under the policy `coded`. Each needs a rack \
+             without another fragment of its extent, and the servers of those racks are full or do not answer.",
+            join_names(&server_names),
+            format_bytes(coded.blocked_move_bytes)
+        ),
+        remedy: "Add a server in such a rack, delete data, or run `epochfs server cancel-drain`.".to_owned(),
         server_names,
     })
 }

@@ -242,20 +242,19 @@ fn diagnose_unreachable_pairs(state: &MapState, live_figures: &LiveFigures) -> O
 fn diagnose_migration(status: &Status, live_figures: &LiveFigures) -> Option<Diagnosis> {
     let (remaining, idle_time) =
         (format_bytes(status.migration.remaining_bytes), live_figures.migration_rate.idle_time);
-    let (kind, message, remedy) = if status.migration.is_complete
-        || status.servers.iter().any(|entry| entry.server.maintenance.is_some())
-    {
-        return None;
-    } else if status.migration.settings.is_paused {
-        let message = format!("The migration is paused with {remaining} left. Repair continues.");
-        (DiagnosisKind::MigrationPaused, message, "Run `epochfs migration resume`.")
-    } else if idle_time > STALL_TIME.max(status.migration.settings.repair_delay) {
-        let message = format!("No data has moved for {} s, with {remaining} left.", idle_time.as_secs());
-        let remedy = "Resolve the conditions above. If clients write without pause, set a shorter migration deadline.";
-        (DiagnosisKind::MigrationStalled, message, remedy)
-    } else {
-        return None;
-    };
+    let (kind, message, remedy) =
+        if status.migration.is_complete || status.servers.iter().any(|entry| entry.server.maintenance.is_some()) {
+            return None;
+        } else if status.migration.settings.is_paused {
+            let message = format!("The migration is paused with {remaining} left. Repair continues.");
+            (DiagnosisKind::MigrationPaused, message, "Run `epochfs migration resume`.")
+        } else if idle_time > STALL_TIME.max(status.migration.settings.repair_delay) {
+            let message = format!("No data has moved for {} s, with {remaining} left.", idle_time.as_secs());
+            let remedy = "Resolve the conditions above, and look for failed requests in the servers' logs.";
+            (DiagnosisKind::MigrationStalled, message, remedy)
+        } else {
+            return None;
+        };
     let server_names = list_names(status, |entry| entry.incomplete_group_count > 0);
     Some(Diagnosis { kind, server_names, message, remedy: remedy.to_owned() })
 }

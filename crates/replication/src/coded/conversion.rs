@@ -51,9 +51,9 @@ impl Replica {
     }
 
     /// Delays the next attempt to convert the extent with `version`, so that it cannot starve the others.
-    pub fn record_failed_conversion(&mut self, version: Version, uptime: Duration) {
+    pub fn record_failed_conversion(&mut self, version: Version, uptime: Duration, lacks_spare: bool) {
         let state = self.coded.extents.entry(version).or_default();
-        state.last_failure_time = uptime;
+        (state.last_failure_time, state.lacks_spare) = (uptime, lacks_spare);
         state.failed_conversion_count += 1;
     }
 

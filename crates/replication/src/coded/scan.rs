@@ -99,6 +99,9 @@ impl Replica {
             report.degraded_bytes += bytes * u64::from(unusable_count > 0);
             report.rebuildable_bytes += bytes * u64::from(rebuilt_bytes > 0);
             report.rebuild_fragment_bytes += rebuilt_bytes;
+            let lacks_spare = self.coded.extents.get(&version).is_some_and(|state| state.lacks_spare);
+            report.blocked_move_bytes +=
+                rebuilt_bytes * u64::from(lacks_spare && assessment.reason == Some(ConversionReason::Migration));
             report.max_unusable_fragment_count = report.max_unusable_fragment_count.max(unusable_count);
             report.has_shared_domain |= assessment.has_shared_domain;
             if assessment.is_damaged {

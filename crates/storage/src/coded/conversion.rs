@@ -104,13 +104,13 @@ impl Converter {
             locked.find_live_descriptor(&locked, version).map(|descriptor| Job { group, phase, version, descriptor })
         };
         if let Some(job) = job
-            && let Some(Err(interruption @ (Interruption::Failed | Interruption::NoSpace))) =
+            && let Some(Err(interruption @ (Interruption::Failed | Interruption::NoSpace | Interruption::NoSpare))) =
                 groups.run_in_phase(group, job.phase, self.convert_extent(&job)).await
         {
             record_coverage("conversion: failed");
             self.node.metrics.failed_conversions.inc();
             let (mut locked, uptime) = (groups.lock(group), self.node.start_time.elapsed());
-            locked.record_failed_conversion(version, uptime);
+            locked.record_failed_conversion(version, uptime, matches!(interruption, Interruption::NoSpare));
             if matches!(interruption, Interruption::NoSpace) {
                 locked.record_space_failure(uptime);
             }
@@ -130,7 +130,7 @@ impl Converter {
         }
         if assessment.reason == Some(ConversionReason::Migration) && !assessment.rebuild_indexes.is_empty() {
             // The fragments are intact, and three copies would need even more space.
-            return Err(Interruption::Failed);
+            return Err(Interruption::NoSpare);
         }
         let written_bytes = (REPLICA_COUNT * job.descriptor.ranges.get_payload_bytes()) as u64;
         let (purpose, is_urgent) = self.wait_for_start(job, written_bytes).await?;

@@ -23,6 +23,8 @@ pub enum Interruption {
     Cancelled,
     /// A new member has no space for the copy.
     NoSpace,
+    /// No server that could take a fragment has space for it.
+    NoSpare,
     Failed,
 }
 

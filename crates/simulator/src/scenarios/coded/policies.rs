@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use epochfs_protocol::admin::DiagnosisKind;
 use epochfs_protocol::coding::SetCoding;
 use epochfs_protocol::metadata::{InodeId, Policy, Redundancy};
 use tokio::time::{sleep, timeout};
@@ -25,6 +26,12 @@ pub fn use_idle_spares(settings: &mut Settings) {
     super::rebuilds::use_immediate_repair(settings);
     (settings.server_count, settings.actor_counts) = (14, Default::default());
     settings.coding_intervals.release_age = super::RELEASE_AGE;
+}
+
+/// Every write has all servers as holders.
+pub fn use_no_spares(settings: &mut Settings) {
+    use_idle_spares(settings);
+    (settings.server_count, settings.enlarged_server_count, settings.group_count) = (10, 0, 1);
 }
 
 pub(super) async fn keep_directory_coded(cluster: &Cluster, path: &'static str) {
@@ -116,6 +123,32 @@ pub async fn rename_out_of_the_policy_during_a_drain(injector: Arc<Injector>) {
     let move_count = cluster.world.get_coverage_count("rebuild: finished");
     assert!(move_count == 0, "drain without three copies: {move_count} fragments were moved instead");
     check_range(cluster, "/first", 0, &data).await;
+}
+
+/// The only server that can take a drained one's fragments has a full file system for some time.
+pub async fn move_to_a_full_spare(injector: Arc<Injector>) {
+    let cluster = &injector.cluster;
+    let data = save_archive(cluster).await;
+    let [holder] = cluster.draw_servers();
+    set_migration_paused(&injector, true).await;
+    let spare_disks = cluster.start_node(NodeKind::Storage).machine.get_disks();
+    sleep(REACTION_TIME).await;
+    start_drain(&injector, &holder).await;
+    sleep(REACTION_TIME).await;
+    spare_disks.iter().for_each(|disk| disk.set_capacity(disk.get_used_bytes()));
+    sleep(3 * REACTION_TIME).await;
+    set_migration_paused(&injector, false).await;
+    let has_diagnosis = async || {
+        let mut diagnoses = cluster.fetch_status().await.diagnoses.into_iter();
+        diagnoses.any(|item| item.kind == DiagnosisKind::DrainBlocked && item.message.contains("policy `coded`"))
+    };
+    sleep(REACTION_TIME).await;
+    assert!(has_diagnosis().await && !holder.is_retired(), "no diagnosis: {:?}", cluster.fetch_status().await);
+    spare_disks.iter().for_each(|disk| disk.set_capacity(1 << 30));
+    wait_until(|| holder.is_retired()).await;
+    assert!(!has_diagnosis().await, "the diagnosis remains after the drain");
+    require_coded_bytes(cluster, 2 * FILE_BYTES).await;
+    check_range(cluster, "/archive/first", 0, &data).await;
 }
 
 /// All files of the workloads have the policy.
