@@ -147,12 +147,12 @@ def test_stopped_cluster(release):
     assert get_json("upgrade", "status")["feature_version"] == status["latest_feature_version"]
 
 
-@pytest.mark.parametrize("release", ["75473a1", "5a3ec60"])
-def test_stored_fragments_are_rebuilt(release):
-    run_program("tar", "-xf", FIXTURE_DIRECTORY / f"{release}.tar.xz", "-C", STATE_DIRECTORY)
-    # The servers would otherwise convert the data for its age as soon as they start.
-    start_nodes(list_names("map"))
-    wait_for_command("coding", "set", "--replicate-after", "36500d")
+@pytest.mark.skipif(not OLD_BINARY, reason="EPOCHFS_PREVIOUS does not name a build of the previous release")
+def test_stored_fragments_are_rebuilt():
+    """The fragments in an archive would be converted for their age."""
+    start_cluster("--servers", 6, "--mounts", 2, "--groups", 16, binary=OLD_BINARY)
+    write_tree(get_mount_path(0, "stored"))
+    run_epochfs("local", "down", CLUSTER_DIRECTORY, binary=OLD_BINARY)
     start_cluster()
     wait_for_command("upgrade", "finish", timeout=120)
     run_epochfs("local", "add-server", CLUSTER_DIRECTORY)
@@ -166,8 +166,7 @@ def test_stored_fragments_are_rebuilt(release):
     assert get_json("verify")["coded_bytes"] == coded_bytes
     # Every read now needs the rebuilt fragment.
     stop_nodes(["storage-1", "storage-2"])
-    for mount_index, name in enumerate(["logged", "stored"]):
-        check_tree(get_mount_path(mount_index, name))
+    check_tree(get_mount_path(1, "stored"))
 
 
 @pytest.mark.skipif(not OLD_BINARY, reason="EPOCHFS_PREVIOUS does not name a build of the previous release")

@@ -276,14 +276,14 @@ fn missing_fragments_are_damage_only_after_a_confirmation() {
 #[test]
 fn failed_conversion_is_retried_after_a_bounded_delay() {
     let mut primary = Primary::new().change_servers(&[2, 3], stop_server);
-    (0..100).for_each(|_| primary.replica.record_failed_conversion(VERSION, Duration::ZERO), false);
+    (0..100).for_each(|_| primary.replica.record_failed_conversion(VERSION, Duration::ZERO, false));
     assert_eq!([29, 30].map(|seconds| primary.get_reason(seconds)), [None, Some(NoRedundancy)]);
 }
 
 #[test]
 fn blocked_write_shortens_the_delay_after_failed_conversions() {
     let mut primary = Primary::new().change_servers(&[2, 3], stop_server);
-    (0..100).for_each(|_| primary.replica.record_failed_conversion(VERSION, Duration::ZERO), false);
+    (0..100).for_each(|_| primary.replica.record_failed_conversion(VERSION, Duration::ZERO, false));
     primary.replica.record_space_need(ServerId(2), Some(SpaceNeed::BlockedWrite), Duration::ZERO);
     assert_eq!([0, 1].map(|seconds| primary.get_reason(seconds)), [None, Some(NoRedundancy)]);
 }
