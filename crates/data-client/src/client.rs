@@ -39,6 +39,7 @@ const RELAY_LANE_OFFSET: u8 = 128;
 #[derive(Clone)]
 pub struct StorageClient {
     pub(crate) shared: Arc<Shared>,
+    is_high_priority: bool,
 }
 
 pub(crate) struct Shared {
@@ -88,7 +89,12 @@ impl StorageClient {
             moved_fragment_count: Default::default(),
             fragment_reads: Mutex::default(),
         };
-        Self { shared: Arc::new(shared) }
+        Self { shared: Arc::new(shared), is_high_priority: false }
+    }
+
+    /// Returns a clone whose requests have that priority on the servers.
+    pub fn with_priority(&self, is_high_priority: bool) -> Self {
+        Self { shared: self.shared.clone(), is_high_priority }
     }
 
     /// Returns the epoch of the cached map. It never decreases.
@@ -176,7 +182,7 @@ impl StorageClient {
         let (receiver_id, lane) = relay_id.map_or((server_id, lane), |relay_id| (relay_id, lane + RELAY_LANE_OFFSET));
         let receiver = map.servers.get(&receiver_id).ok_or(Failure::Refused(Refusal::Unavailable))?;
         let channel = self.shared.endpoint.get_channel(&receiver.address, lane);
-        let call = link.start_call((channel, relay_id), request, payload);
+        let call = link.start_call((channel, relay_id), request, payload.with_priority(self.is_high_priority));
         self.shared.links.call_started.notify_one();
         Ok(call)
     }

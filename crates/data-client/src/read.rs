@@ -93,6 +93,8 @@ pub struct Reader {
     pub ignores_range_locks: bool,
     /// See [`Read::observed_size`].
     pub observed_size: u64,
+    /// Whether the file has the priority `high`.
+    pub is_high_priority: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -133,7 +135,7 @@ struct DecodingFailures {
 impl StorageClient {
     /// Reads `range`, which must be one of the ranges that [`split_into_requests`] returns, and verifies its checksums.
     pub async fn read(&self, layout: Layout, range: Range<u64>, reader: Reader) -> Result<ReadResult, DataError> {
-        self.read_target(ReadTarget::new(layout, range, reader)).await
+        self.with_priority(reader.is_high_priority).read_target(ReadTarget::new(layout, range, reader)).await
     }
 
     /// Returns the result of a read of `range`, without transferring its bytes.
@@ -287,7 +289,7 @@ impl StorageClient {
         ReadTarget { layout, offset, length, reader, omit_payload }: ReadTarget,
         may_redirect: bool,
     ) -> Result<Selection, Failure> {
-        let Reader { session_id, saved_generation, ignores_range_locks, observed_size } = reader;
+        let Reader { session_id, saved_generation, ignores_range_locks, observed_size, .. } = reader;
         let fence = destination.build_fence(session_id);
         let request = Read {
             fence,

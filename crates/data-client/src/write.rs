@@ -62,6 +62,8 @@ pub struct WriteTarget {
     /// Whether the write is one of many, so that its stored bytes matter more than its latency. It is then coded even
     /// if it is short, with fewer fragments.
     pub is_bulk: bool,
+    /// Whether the file has the priority `high`.
+    pub is_high_priority: bool,
 }
 
 /// The progress of a write.
@@ -383,7 +385,7 @@ impl<O: FnMut(WriteEvent)> WriteTask<'_, O> {
 
     /// Sends the write to the primary of `route`, and returns when it is saved.
     async fn make_attempt(&mut self, route: Route, descriptor: Option<Descriptor>) -> Result<(), Failure> {
-        let client = &self.shared.client;
+        let client = &self.shared.client.with_priority(self.write.target.is_high_priority);
         let PendingWrite {
             request_id,
             target:

@@ -189,6 +189,7 @@ mod tests {
         quota_id: None,
         acl_ids: epochfs_client::metadata::AclIds { access: None, default: None },
         allocation: epochfs_client::metadata::Allocation { start_offset: 0, end_offset: 0, unwritten_bytes: 0 },
+        is_high_priority: false,
         minimum_write_timestamp: Timestamp(0),
     };
 

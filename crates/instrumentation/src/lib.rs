@@ -31,6 +31,8 @@ pub enum Safeguard {
     BackfillBeforeConversion,
     /// Background work stops waiting for client writes that do not pause.
     YieldLimit,
+    /// Reads and writes of normal priority wait for those of high priority.
+    PriorityGate,
     /// A server refuses a request from an ended session.
     SessionFence,
     /// A coordinator stops the active configuration before it transfers the tail.

@@ -31,6 +31,7 @@ pub const SAFEGUARDS: &[Safeguard] = &[
     Safeguard::QueueReport,
     Safeguard::SlowHolderRelief,
     Safeguard::YieldLimit,
+    Safeguard::PriorityGate,
     Safeguard::HeaderCopy,
     Safeguard::Deduplication,
     Safeguard::ReleaseRule,

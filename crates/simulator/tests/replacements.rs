@@ -49,3 +49,8 @@ fn full_server_without_a_loan_is_detected() {
 fn enospc_beside_uncommitted_fragments_is_detected() {
     require_failure(Safeguard::GarbageBeforeNoSpace, "pool_of_uncommitted_fragments", "spurious ENOSPC");
 }
+
+#[test]
+fn missing_priority_is_detected() {
+    require_failure(Safeguard::PriorityGate, "high_priority_beside_other_writers", "no priority");
+}

@@ -10,12 +10,13 @@ use std::time::Duration;
 
 use epochfs_protocol::storage::Fence;
 use epochfs_runtime::record_coverage;
-use epochfs_types::GroupIndex;
+use epochfs_types::{GroupIndex, REPLICA_COUNT};
 use tokio::time::Instant;
 
 use crate::fair_queue::Origin;
 use crate::node::Node;
 use crate::peer::Peer;
+use crate::priority_gate::{GatePermit, GateRequest};
 use crate::replicated_share::ReplicatedShare;
 use crate::window::{Window, WindowPermit};
 
@@ -54,6 +55,17 @@ impl PeerLag {
     }
 }
 
+/// A write in flight.
+pub struct WritePermit<'a>(GatePermit<'a>, WindowPermit);
+
+impl WritePermit<'_> {
+    /// Releases the permit after the write is saved.
+    pub fn finish(self) {
+        self.0.finish();
+        self.1.finish(MAX_QUEUE_DELAY);
+    }
+}
+
 /// Limits the writes that a primary has in flight.
 pub struct WriteAdmission {
     node: Arc<Node>,
@@ -71,10 +83,10 @@ impl WriteAdmission {
     pub async fn acquire_write_permit(
         &self,
         group: GroupIndex,
-        bytes: u64,
+        (bytes, is_high_priority): (u64, bool),
         fence: &Fence,
         share: &ReplicatedShare,
-    ) -> Option<WindowPermit> {
+    ) -> Option<WritePermit<'_>> {
         if bytes <= MAX_UNQUEUED_BYTES {
             return None;
         }
@@ -83,13 +95,16 @@ impl WriteAdmission {
             request_epoch: fence.epoch,
             configuration_epoch: self.node.groups.lock(group).get_phase().epoch,
         };
-        let permit = self.write_window.acquire_permit(bytes, get_origin).await;
+        let gate_request =
+            GateRequest { is_high_priority, session_id: fence.session_id, bytes: REPLICA_COUNT as u64 * bytes };
+        let acquire_permit = || self.write_window.acquire_permit(bytes, get_origin);
+        let (gate_permit, permit) = self.node.priority_gate.admit_write(gate_request, acquire_permit).await;
         share.wait_for_turn(bytes, self.write_window.count_waiting_sessions()).await;
-        let Some(peer) = self.find_lagging_member(group) else { return Some(permit) };
+        let Some(peer) = self.find_lagging_member(group) else { return Some(WritePermit(gate_permit, permit)) };
         record_coverage("write: waited for a lagging member");
         drop(permit);
         let get_origin = || Origin { session_id: fence.session_id, ..Origin::default() };
-        Some(peer.lag.window.acquire_permit(bytes, get_origin).await)
+        Some(WritePermit(gate_permit, peer.lag.window.acquire_permit(bytes, get_origin).await))
     }
 
     fn find_lagging_member(&self, group: GroupIndex) -> Option<Arc<Peer>> {

@@ -21,6 +21,7 @@ use crate::admission::MIN_CONCURRENT_WRITES;
 use crate::coded::inventory::InventorySender;
 use crate::fair_queue::Origin;
 use crate::node::{HOLD_TIMEOUT, Node};
+use crate::priority_gate::GateRequest;
 use crate::read_budget::ReadBudget;
 use crate::space::Space;
 use crate::window::Window;
@@ -66,16 +67,21 @@ impl Holder {
         request: Request<PutFragment>,
         responder: Responder<PutFragment>,
     ) {
-        let Request { message: put, payload, .. } = request;
+        let Request { message: put, payload, is_high_priority, .. } = request;
         let fence = put.fence;
-        responder
-            .send(&self.put_fragment(put, payload).await.map_err(|refusal| self.node.attach_delta(&fence, refusal)));
+        responder.send(
+            &self
+                .put_fragment(put, payload, is_high_priority)
+                .await
+                .map_err(|refusal| self.node.attach_delta(&fence, refusal)),
+        );
     }
 
     async fn put_fragment(
         &self,
         PutFragment { fence, key, checksums }: PutFragment,
         payload: Bytes,
+        is_high_priority: bool,
     ) -> Result<Receipt, Refusal> {
         self.node.check_group_indexes(&[key.group])?;
         if fence.session_id != Some(key.session_id) {
@@ -89,7 +95,10 @@ impl Holder {
                 && fence.server_id == self.node.identity.server_id
                 && self.is_active()
                 && self.node.follower.get_view().coding.is_enabled
-                && self.store_fragment(key, checksums, payload, Space::has_fragment_space).await.is_ok()
+                && self
+                    .store_fragment(key, checksums, (payload, is_high_priority), Space::has_fragment_space)
+                    .await
+                    .is_ok()
             {
                 record_coverage("put: payload retained");
             }
@@ -97,7 +106,7 @@ impl Holder {
         }
         if !payload.is_empty() {
             let start_time = Instant::now();
-            self.store_fragment(key, checksums, payload, Space::has_fragment_space).await?;
+            self.store_fragment(key, checksums, (payload, is_high_priority), Space::has_fragment_space).await?;
             self.node.metrics.put_duration_seconds.observe(start_time.elapsed().as_secs_f64());
         } else if self.node.groups.store.renew_fragment(&key).await.map_err(convert_store_error)? {
             record_coverage("put: receipt renewed");
@@ -137,13 +146,13 @@ impl Holder {
     ) -> Result<Receipt, PeerRefusal> {
         self.node.admit_peer_request(server_id, epoch, [key.group]).await?;
         let bytes = payload.len() as u64;
-        self.store_fragment(key, checksums, payload, Space::has_rebuild_space).await.map_err(
-            |refusal| match refusal {
+        self.store_fragment(key, checksums, (payload, false), Space::has_rebuild_space).await.map_err(|refusal| {
+            match refusal {
                 Refusal::ChecksumMismatch => PeerRefusal::Corrupt,
                 Refusal::Invalid(_) => PeerRefusal::Invalid,
                 _ => PeerRefusal::StoreUnavailable,
-            },
-        )?;
+            }
+        })?;
         self.node.metrics.backfill_moved_bytes.inc_by(bytes);
         Ok(self.create_receipt(epoch))
     }
@@ -161,7 +170,7 @@ impl Holder {
         &self,
         key: FragmentKey,
         checksums: Checksums,
-        payload: Bytes,
+        (payload, is_high_priority): (Bytes, bool),
         has_space: fn(&Space, u64) -> bool,
     ) -> Result<(), Refusal> {
         if compute_checksums(0, &payload) != checksums {
@@ -169,13 +178,16 @@ impl Holder {
         }
         let (store, bytes) = (&self.node.groups.store, payload.len() as u64);
         let get_origin = || Origin { session_id: Some(key.session_id), ..Origin::default() };
-        let permit = self.put_window.acquire_permit(bytes, get_origin).await;
+        let gate_request = GateRequest { is_high_priority, session_id: Some(key.session_id), bytes };
+        let acquire_permit = || self.put_window.acquire_permit(bytes, get_origin);
+        let (gate_permit, permit) = self.node.priority_gate.admit_write(gate_request, acquire_permit).await;
         if !has_space(&self.space, bytes) {
             record_coverage("put: holder full");
             return Err(Refusal::HolderFull);
         }
         let fragment = store.write_fragment(checksums, payload).await.map_err(convert_store_error)?;
         permit.finish(MAX_PUT_QUEUE_DELAY);
+        gate_permit.finish();
         store.commit_fragment(key, fragment).await.map_err(convert_store_error)?;
         self.inventories.check_new_fragment(&key);
         Ok(())
@@ -186,7 +198,7 @@ impl Holder {
         request: Request<ReadFragment>,
         responder: Responder<ReadFragment>,
     ) {
-        match self.read_fragment(&request.message).await {
+        match self.read_fragment(&request.message, request.is_high_priority).await {
             Ok((checksums, data)) => responder.send_with_payload(&Ok(checksums), data.into()),
             Err(refusal) => responder.send(&Err(self.node.attach_delta(&request.message.fence, refusal))),
         }
@@ -195,11 +207,14 @@ impl Holder {
     async fn read_fragment(
         &self,
         &ReadFragment { fence, key, offset, length, accepts_unverified }: &ReadFragment,
+        is_high_priority: bool,
     ) -> Result<(Checksums, Bytes), Refusal> {
         self.node.check_group_indexes(&[key.group])?;
         self.node.admit_request(&fence).await?;
         // The store reads whole blocks, and the reply keeps their buffer.
         let buffer_bytes = length.clamp(BLOCK_SIZE_BYTES as u32, MAX_EXTENT_BYTES as u32);
+        let gate_request = GateRequest { is_high_priority, session_id: fence.session_id, bytes: buffer_bytes.into() };
+        let gate_permit = self.node.priority_gate.admit_read(gate_request).await;
         let permit = self.read_budget.acquire_permit(fence.session_id, buffer_bytes).await;
         self.node.pacer.record_client_read(length.into());
         let (store, range) = (&self.node.groups.store, offset.into()..u64::from(offset) + u64::from(length));
@@ -213,6 +228,7 @@ impl Holder {
             FragmentError::Corrupt => Refusal::DataUnreadable,
             FragmentError::InvalidRange { .. } => Refusal::Invalid(error.to_string()),
         })?;
+        gate_permit.finish();
         self.node.metrics.client_read_bytes.inc_by(data.len() as u64);
         Ok((checksums, permit.attach_data(data)))
     }

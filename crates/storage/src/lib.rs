@@ -5,6 +5,7 @@
 //! | Process | `startup`, `server`, `node`, `group`, `heartbeat`, `metrics`, `failure_log` |
 //! | Map | `map_follower`, `fence`, `map_saver`, `map_file`, `map_offer` |
 //! | Writes | `write`, `record_content`, `retention`, `admission`, `window`, `append`, `peer`, `space` |
+//! | Priorities | `priority_gate` |
 //! | Order of shared writes | `claims`, `range_locks` |
 //! | Coded writes | `holder`, `coded` |
 //! | Reads | `read`, `confirmation`, `end_offset`, `stored_files` |
@@ -41,6 +42,7 @@ mod next_extent;
 mod node;
 mod pacer;
 mod peer;
+mod priority_gate;
 mod range_locks;
 mod read;
 mod read_budget;
@@ -112,7 +114,7 @@ impl Options {
     ///
     /// Requests from clients, records from primaries, replies to reads, fetched extents and retained payloads have one
     /// each, and conversions and replies to backfill half of one each. Another covers the rounding of buffer sizes and the
-    /// unused buffers of the pool.
+    /// unused buffers of the pool. Writes with high priority have a further one.
     fn get_budget_bytes(&self) -> usize {
         (self.memory_limit_bytes.saturating_sub(BASE_MEMORY_BYTES) / 7).max(2 * MAX_EXTENT_BYTES) as usize
     }

@@ -49,6 +49,7 @@ pub struct Node {
     pub peers: Peers,
     pub sessions: SessionTable,
     pub pacer: Pacer,
+    pub priority_gate: crate::priority_gate::PriorityGate,
     pub metrics: Metrics,
 }
 

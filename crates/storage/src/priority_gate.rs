@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use epochfs_runtime::{Safeguard, is_safeguard_enabled, record_coverage};
 use epochfs_types::SessionId;
+use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 
 use crate::fair_queue::Origin;
@@ -20,8 +21,9 @@ const ACTIVE_INTERVAL: Duration = Duration::from_secs(2);
 /// Delay that requests of normal priority may add to the disks' queues, during and outside that time.
 const QUEUE_DELAY_WHILE_ACTIVE: Duration = Duration::from_millis(2);
 const QUEUE_DELAY_WHILE_INACTIVE: Duration = Duration::from_millis(60);
-/// Age at which a request no longer counts, because it may wait for space or for another server.
-const MAX_REQUEST_AGE: Duration = Duration::from_secs(1);
+/// A request no longer counts once one that has started this much later has finished, or none for this long. It may
+/// wait for space or for another server.
+const STALL_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// What the gate must know about a client's request.
 #[derive(Clone, Copy)]
@@ -39,17 +41,27 @@ pub struct PriorityGate {
     active_end_milliseconds: AtomicU64,
     /// Whether a directory has had the priority `high`.
     has_policy: AtomicBool,
+    /// The latest start time and the latest end time of the finished requests of high priority.
+    last_finished_times: Mutex<(Instant, Instant)>,
 }
 
 /// A request in flight.
 pub struct GatePermit<'a> {
     gate: &'a PriorityGate,
     permit: Option<WindowPermit>,
+    /// The bytes and the start time of a request of high priority.
+    high_priority_work: Option<(u64, Instant)>,
 }
 
 impl GatePermit<'_> {
     /// Releases the permit after its operation has succeeded.
     pub fn finish(self) {
+        if let Some((bytes, start_time)) = self.high_priority_work {
+            let times = &mut *self.gate.last_finished_times.lock();
+            *times = (start_time.max(times.0), Instant::now());
+            self.gate.extend_activity();
+            self.gate.window.add_credit(bytes.div_ceil(SHARE_DIVISOR));
+        }
         if let Some(permit) = self.permit {
             permit.finish(if self.gate.is_active() { QUEUE_DELAY_WHILE_ACTIVE } else { QUEUE_DELAY_WHILE_INACTIVE });
         }
@@ -59,11 +71,18 @@ impl GatePermit<'_> {
 impl PriorityGate {
     pub fn new(directory_count: usize) -> Self {
         let (window, start_time) = (Window::new(directory_count.max(1), Duration::MAX), Instant::now());
-        Self { window, start_time, active_end_milliseconds: AtomicU64::new(0), has_policy: AtomicBool::new(false) }
+        let (active_end_milliseconds, has_policy) = Default::default();
+        let last_finished_times = Mutex::new((start_time, start_time));
+        Self { window, start_time, active_end_milliseconds, has_policy, last_finished_times }
     }
 
     pub fn set_has_policy(&self, has_policy: bool) {
         self.has_policy.store(has_policy, Ordering::Relaxed);
+    }
+
+    fn extend_activity(&self) {
+        let end_milliseconds = (self.start_time.elapsed() + ACTIVE_INTERVAL).as_millis() as u64;
+        self.active_end_milliseconds.fetch_max(end_milliseconds, Ordering::Relaxed);
     }
 
     fn is_active(&self) -> bool {
@@ -74,7 +93,7 @@ impl PriorityGate {
     /// Reads have no other window, so they pass this one whenever a job with high priority could start.
     pub async fn admit_read(&self, request: GateRequest) -> GatePermit<'_> {
         let is_counted = request.is_high_priority || self.has_policy.load(Ordering::Relaxed) || self.is_active();
-        GatePermit { gate: self, permit: if is_counted { self.enter_window(request).await } else { None } }
+        self.create_permit(request, is_counted).await
     }
 
     /// Returns the result of `acquire_permit`, which waits in the window that all writes of one kind share.
@@ -87,34 +106,41 @@ impl PriorityGate {
     ) -> (GatePermit<'_>, P) {
         loop {
             let is_counted = request.is_high_priority || self.is_active();
-            let gate_permit = if is_counted { self.enter_window(request).await } else { None };
+            let gate_permit = self.create_permit(request, is_counted).await;
             let permit = acquire_permit().await;
             if is_counted || !self.is_active() {
-                return (GatePermit { gate: self, permit: gate_permit }, permit);
+                return (gate_permit, permit);
             }
         }
     }
 
-    async fn enter_window(
-        &self,
-        GateRequest { is_high_priority, session_id, bytes }: GateRequest,
-    ) -> Option<WindowPermit> {
-        if !is_safeguard_enabled(Safeguard::PriorityGate) {
-            return None;
-        }
-        if is_high_priority {
+    async fn create_permit(&self, request: GateRequest, is_counted: bool) -> GatePermit<'_> {
+        if !is_counted || !is_safeguard_enabled(Safeguard::PriorityGate) {
+            GatePermit { gate: self, permit: None, high_priority_work: None }
+        } else if request.is_high_priority {
             record_coverage("priority gate: high priority");
-            let end_milliseconds = (self.start_time.elapsed() + ACTIVE_INTERVAL).as_millis() as u64;
-            self.active_end_milliseconds.fetch_max(end_milliseconds, Ordering::Relaxed);
-            self.window.add_credit(bytes.div_ceil(SHARE_DIVISOR));
-            return Some(self.window.force_permit(bytes));
+            self.extend_activity();
+            let permit = Some(self.window.force_permit(request.bytes));
+            GatePermit { gate: self, permit, high_priority_work: Some((request.bytes, Instant::now())) }
+        } else {
+            GatePermit {
+                gate: self,
+                permit: Some(Box::pin(self.enter_window(request)).await),
+                high_priority_work: None,
+            }
         }
+    }
+
+    async fn enter_window(&self, GateRequest { session_id, bytes, .. }: GateRequest) -> WindowPermit {
         let mut permit = pin!(self.window.acquire_permit(bytes, || Origin { session_id, ..Origin::default() }));
         loop {
-            let wait_start_time = Instant::now();
-            match timeout(MAX_REQUEST_AGE, &mut permit).await {
-                Ok(permit) => return Some(permit),
-                Err(_) => self.window.finish_older_operations(wait_start_time, QUEUE_DELAY_WHILE_ACTIVE),
+            if let Ok(permit) = timeout(STALL_TIMEOUT, &mut permit).await {
+                return permit;
+            }
+            let (start_time, end_time) = *self.last_finished_times.lock();
+            let progress_time = if end_time.elapsed() < STALL_TIMEOUT { start_time } else { Instant::now() };
+            if let Some(time) = progress_time.checked_sub(STALL_TIMEOUT) {
+                self.window.finish_older_operations(time, QUEUE_DELAY_WHILE_ACTIVE);
             }
         }
     }
@@ -123,7 +149,6 @@ impl PriorityGate {
 #[cfg(test)]
 mod tests {
     use futures::future::join_all;
-    use parking_lot::Mutex;
     use tokio::time::{sleep, sleep_until};
 
     use super::*;
@@ -159,7 +184,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn high_priority_gets_nine_tenths_beside_any_number_of_sessions_which_still_progress() {
-        for (normal_reader_count, high_reader_count) in [(1, 2), (20, 4), (2000, 4), (2000, 100)] {
+        for (normal_reader_count, high_reader_count) in [(1, 2), (20, 4), (2000, 4), (2000, 300)] {
             let [normal_count, high_count] = count_reads(normal_reader_count, high_reader_count, Duration::ZERO).await;
             assert!(high_count >= 930 && normal_count >= 30, "{high_count} and {normal_count} of 1,000 reads");
         }
@@ -180,6 +205,6 @@ mod tests {
                 gate.admit_read(create_request(false, 1)).await.finish();
             }
         };
-        timeout(2 * MAX_REQUEST_AGE, read_often).await.unwrap();
+        timeout(2 * STALL_TIMEOUT, read_often).await.unwrap();
     }
 }

@@ -22,6 +22,7 @@ use crate::confirmation::{ConfirmationRequest, Confirmer};
 use crate::group::LockedGroup;
 use crate::node::{Node, create_backoff};
 use crate::peer::Peer;
+use crate::priority_gate::GateRequest;
 use crate::range_locks::RangeLocks;
 use crate::read_budget::ReadBudget;
 use crate::repair::Repairer;
@@ -144,13 +145,17 @@ impl Reader {
     }
 
     pub async fn handle_read(self: Arc<Self>, request: Request<Read>, responder: Responder<Read>) {
-        match self.read_range(&request.message).await {
+        match self.read_range(&request.message, request.is_high_priority).await {
             Ok((response, data)) => responder.send_with_payload(&Ok(response), Payload::from(data)),
             Err(refusal) => responder.send(&Err(self.node.attach_delta(&request.message.fence, refusal))),
         }
     }
 
-    async fn read_range(self: &Arc<Self>, read: &Read) -> Result<(ReadResponse, Bytes), Refusal> {
+    async fn read_range(
+        self: &Arc<Self>,
+        read: &Read,
+        is_high_priority: bool,
+    ) -> Result<(ReadResponse, Bytes), Refusal> {
         let group = self.node.locate_range(&read.layout, read.offset, read.length.into(), ExtentKind::Data)?;
         self.node.admit_request(&read.fence).await?;
         let (key, range) = ((read.layout.data_id, group), read.offset..read.offset + u64::from(read.length));
@@ -165,6 +170,9 @@ impl Reader {
         };
         // The store reads whole blocks, and the reply keeps their buffer.
         let buffer_bytes = read.length.max(BLOCK_SIZE_BYTES as u32);
+        let bytes = if read.omit_payload { 0 } else { buffer_bytes.into() };
+        let gate_request = GateRequest { is_high_priority, session_id: read.fence.session_id, bytes };
+        let gate_permit = self.node.priority_gate.admit_read(gate_request).await;
         let permit = self.read_budget.acquire_permit(read.fence.session_id, buffer_bytes).await;
         self.node.pacer.record_client_read(read.length.into());
         let result = self.node.groups.run_in_phase(group, query.phase, self.read_confirmed(&query)).await;
@@ -173,6 +181,7 @@ impl Reader {
             return Err(Refusal::Evicted);
         }
         let (selection, data) = result.ok_or(Refusal::Unavailable)??;
+        gate_permit.finish();
         self.node.metrics.client_read_bytes.inc_by(data.len() as u64);
         let coded_extents = selection.list_coded_extents();
         let response = ReadResponse {

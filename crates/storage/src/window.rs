@@ -21,6 +21,9 @@ const SMOOTHING_DIVISOR: u32 = 8;
 /// After this time without an operation, the window starts from zero. Its size was measured under another load.
 const RESTART_TIME: Duration = Duration::from_millis(500);
 
+/// Limit on the credit that accumulates while no operation waits.
+const MAX_CREDIT_BYTES: i64 = 64 << 10;
+
 /// An operation in flight.
 struct Operation {
     bytes: u64,
@@ -41,6 +44,8 @@ struct State {
     mean_latency: Duration,
     last_end_time: Option<Instant>,
     queue: FairQueue,
+    /// While it is positive, an operation enters a full window, and its bytes are subtracted.
+    credit_bytes: i64,
 }
 
 impl State {
@@ -125,11 +130,19 @@ impl Window {
     fn try_acquire_permit(&self, bytes: u64, waiter: Option<&Waiter>) -> Option<WindowPermit> {
         let state = &mut *self.state.lock();
         let is_full = state.operations.len() >= self.min_operation_count && state.used_bytes as f64 >= state.size_bytes;
-        if is_full || state.queue.get_next_key() != waiter.map(|waiter| waiter.key) {
+        if (is_full && state.credit_bytes <= 0) || state.queue.get_next_key() != waiter.map(|waiter| waiter.key) {
             return None;
         }
+        state.credit_bytes -= bytes as i64 * i64::from(is_full);
         state.queue.admit_next_waiter();
         Some(self.add_operation(state, bytes))
+    }
+
+    /// Admits `bytes` of operations even if the window is full.
+    pub fn add_credit(&self, bytes: u64) {
+        let state = &mut *self.state.lock();
+        state.credit_bytes = (state.credit_bytes + bytes as i64).min(MAX_CREDIT_BYTES);
+        state.queue.wake_next_waiter();
     }
 
     /// Counts an operation that cannot wait, even if the window is full.

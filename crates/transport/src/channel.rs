@@ -179,7 +179,9 @@ impl ConnectionState {
             let body = reader.read_body(&header).await?;
             let payload = reader.read_payload(&header).await?.into_bytes();
             match header.kind {
-                FrameKind::Request => return Err(header.create_unexpected_kind_error()),
+                FrameKind::Request | FrameKind::HighPriorityRequest => {
+                    return Err(header.create_unexpected_kind_error());
+                }
                 FrameKind::KeepAlive => {
                     if let Ok(body) = decode_body::<ReportBody>(&body, version)
                         && is_safeguard_enabled(Safeguard::QueueReport)
@@ -320,7 +322,8 @@ impl Channel {
     }
 
     fn start_call_with_id<M: Method>(&self, method_id: u16, request: &M, payload: Payload) -> Call<M> {
-        let state = Frame::encode(FrameKind::Request, 0, request, payload).map(|mut frame| {
+        let kind = if payload.is_high_priority { FrameKind::HighPriorityRequest } else { FrameKind::Request };
+        let state = Frame::encode(kind, 0, request, payload).map(|mut frame| {
             frame.header.method_id = method_id.into();
             self.queue_request(frame, request)
         });

@@ -87,7 +87,7 @@ impl Forwarder {
         self.callers.record_request(credential_id);
         // A storage server has the same role as a follower, and must not be able to act as an administrator.
         let role = if request.role.includes(role) { role } else { Role::Client };
-        Ok((method_id, Request { message: body.into(), payload: Bytes::new(), role }))
+        Ok((method_id, Request { message: body.into(), payload: Bytes::new(), role, is_high_priority: false }))
     }
 
     async fn forward_request(

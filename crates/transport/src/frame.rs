@@ -22,9 +22,15 @@ pub(crate) const HEADER_BYTES: usize = size_of::<Header>();
 #[derive(Clone, Debug, Default)]
 pub struct Payload {
     pub(crate) parts: SmallVec<[Bytes; 1]>,
+    pub(crate) is_high_priority: bool,
 }
 
 impl Payload {
+    /// Sets `Request::is_high_priority` of its request, also if it is empty. `true` needs feature version 4.
+    pub fn with_priority(self, is_high_priority: bool) -> Self {
+        Self { is_high_priority, ..self }
+    }
+
     /// Returns the number of bytes.
     pub fn len(&self) -> usize {
         self.parts.iter().map(Bytes::len).sum()
@@ -68,6 +74,8 @@ pub(crate) enum FrameKind {
     Failure = 4,
     /// Tells the caller that the server is alive and has not finished all requests. The body is a [`ReportBody`].
     KeepAlive = 5,
+    /// A request whose payload does not wait for the memory of the others.
+    HighPriorityRequest = 6,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, TryFromBytes, IntoBytes, Immutable, KnownLayout)]

@@ -23,6 +23,8 @@ pub struct Request<M> {
     pub payload: Bytes,
     /// The caller's role, which includes `M::ROLE`.
     pub role: Role,
+    /// See [`Payload::with_priority`].
+    pub is_high_priority: bool,
 }
 
 /// A request that has no final reply yet. It counts toward the connection's request limit.
@@ -166,12 +168,16 @@ impl Router {
         &mut self,
         handler: impl Fn(Request<M>, Responder<M>) + Send + Sync + 'static,
     ) {
-        let decoding_handler = move |Request { message, payload, role }: Request<Bytes>, request: PendingRequest| {
+        let decoding_handler = move |Request { message, payload, role, is_high_priority }: Request<Bytes>,
+                                     request: PendingRequest| {
             if !role.includes(M::ROLE) {
                 return request.finish(Err(TransportError::Unauthorized));
             }
             match decode_body(&message, request.version) {
-                Ok(message) => handler(Request { message, payload, role }, Responder { request, method: PhantomData }),
+                Ok(message) => handler(
+                    Request { message, payload, role, is_high_priority },
+                    Responder { request, method: PhantomData },
+                ),
                 Err(error) => request.finish(Err(error)),
             }
         };

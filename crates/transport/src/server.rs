@@ -95,6 +95,8 @@ pub(crate) struct IncomingConnection {
     reply_count: AtomicU64,
     /// Whether it has carried a method with frequent reports.
     has_queue_reports: AtomicBool,
+    /// Whether its last payload had high priority.
+    is_high_priority: AtomicBool,
     /// Wakes `supervise_connection`.
     became_busy: Notify,
     /// Wakes `send_queue_reports`.
@@ -154,6 +156,7 @@ struct Server {
     /// Indexed by role.
     budgets: [RoleBudgets; ROLES.len()],
     small_payload_budget: Budget,
+    high_priority_budget: Budget,
     handshake_queue: HandshakeQueue,
     waiting_connections: WaitingConnections,
     idle_connections: IdleConnections,
@@ -173,12 +176,14 @@ pub(crate) async fn accept_connections(
     let handshake_queue = HandshakeQueue::new(MAX_RUNNABLE_HANDSHAKE_COUNT);
     let (waiting_connections, idle_connections) = Default::default();
     let small_payload_budget = Budget::new(options.receive_buffer_bytes / SMALL_BUDGET_DIVISOR);
+    let high_priority_budget = Budget::new(options.receive_buffer_bytes);
     let server = Arc::new(Server {
         settings,
         router,
         options,
         budgets,
         small_payload_budget,
+        high_priority_budget,
         handshake_queue,
         waiting_connections,
         idle_connections,
@@ -249,6 +254,7 @@ impl Server {
             read_request_count: AtomicU64::new(0),
             reply_count: AtomicU64::new(0),
             has_queue_reports: AtomicBool::new(false),
+            is_high_priority: AtomicBool::new(false),
             became_busy: Notify::new(),
             report_needed: Notify::new(),
             closed: Notify::new(),
@@ -326,7 +332,8 @@ impl Server {
         let budgets = &self.budgets[role as usize];
         reader.activity.start_transfer();
         let header = reader.read_header().await?;
-        if header.kind != FrameKind::Request {
+        let is_high_priority = header.kind == FrameKind::HighPriorityRequest;
+        if header.kind != FrameKind::Request && !is_high_priority {
             return Err(header.create_unexpected_kind_error());
         }
         if self.router.has_queue_reports(header.method_id.get()) {
@@ -336,7 +343,9 @@ impl Server {
         let payload_permit = match header.get_payload_length() {
             0 => None,
             length => {
+                connection.is_high_priority.store(is_high_priority, Relaxed);
                 let budget = match self.router.get_budget_role(header.method_id.get(), role) {
+                    Role::Client if is_high_priority => &self.high_priority_budget,
                     Role::Client if length <= MAX_SMALL_PAYLOAD_BYTES => &self.small_payload_budget,
                     budget_role => &self.budgets[budget_role as usize].payloads,
                 };
@@ -353,6 +362,6 @@ impl Server {
             None => Bytes::new(),
         };
         reader.activity.end_transfer();
-        Ok((header, Request { message, payload, role }))
+        Ok((header, Request { message, payload, role, is_high_priority }))
     }
 }

@@ -60,6 +60,23 @@ def test_coded_data_is_moved_and_rebuilt_by_the_fragment():
     assert get_mount_path(1, "archive/file").read_bytes() == data
 
 
+def test_priority_is_inherited_beside_the_redundancy():
+    start_cluster("--servers", 4, "--mounts", 2, "--groups", 16)
+    forecast, data = get_mount_path(0, "forecast"), os.urandom(8 << 20)
+    (forecast / "analysis").mkdir(parents=True)
+    assert "--priority" in run_epochfs("policy", "set", forecast, check=False).stderr
+    set_redundancy(forecast, "coded").check_returncode()
+    assert "priority: high" in run_epochfs("policy", "set", forecast, "--priority", "high").stdout
+    run_epochfs("policy", "set", forecast / "analysis", "--priority", "normal")
+    for name, expected_priority in [("forecast/file", "high"), ("forecast/analysis/file", "normal")]:
+        get_mount_path(0, name).write_bytes(data)
+        policy = get_json("policy", "show", get_mount_path(1, name))
+        assert (policy["priority"], policy["redundancy"]) == (expected_priority, "coded")
+        assert get_mount_path(1, name).read_bytes() == data
+    (forecast / "file").rename(get_mount_path(0, "file"))
+    assert get_json("policy", "show", get_mount_path(1, "file"))["priority"] == "normal"
+
+
 def test_owner_may_not_set_a_policy():
     start_cluster("--servers", 3, "--mounts", 2, "--groups", 16)
     get_mount_path(0, "own").mkdir()

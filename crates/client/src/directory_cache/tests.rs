@@ -27,6 +27,7 @@ fn build_attributes(inode_id: InodeId, file_type: FileType, size: u64) -> Attrib
         has_writers: false,
         acl_ids: Default::default(),
         allocation: Default::default(),
+        is_high_priority: false,
         is_immutable: false,
         quota_id: None,
     }

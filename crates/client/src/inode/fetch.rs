@@ -123,7 +123,10 @@ impl Inode {
         share_request(async move {
             let (storage, FetchSettings { layout, reader, .. }) = (&session.resources.storage, settings);
             if let Some(locations) = locations
-                && let Some(chunks) = storage.read_located(&*locations.await, &range, reader.session_id).await
+                && let Some(chunks) = storage
+                    .with_priority(reader.is_high_priority)
+                    .read_located(&*locations.await, &range, reader.session_id)
+                    .await
             {
                 return Ok(release_shared_buffers(chunks));
             }

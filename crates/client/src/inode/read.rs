@@ -67,7 +67,14 @@ impl Inode {
         let is_saved = self.get_lease() >= Lease::Read && self.is_clean();
         let saved_generation = is_saved.then(|| self.get_known_size().0.generation);
         let observed_size = if self.get_lease() == Lease::Uncached { self.get_latest_size() } else { 0 };
-        Reader { session_id: Some(self.session.id), saved_generation, ignores_range_locks: false, observed_size }
+        let is_high_priority = self.state.lock().size.is_high_priority();
+        Reader {
+            session_id: Some(self.session.id),
+            saved_generation,
+            ignores_range_locks: false,
+            observed_size,
+            is_high_priority,
+        }
     }
 
     async fn read_cached(

@@ -120,6 +120,10 @@ impl SizeState {
         self.attributes
     }
 
+    pub fn is_high_priority(&self) -> bool {
+        self.attributes.is_some_and(|attributes| attributes.is_high_priority)
+    }
+
     pub fn get_uncommitted_changes(&self) -> Option<DeferredChanges> {
         self.deferred.filter(|(_, cursor)| !self.is_committed(*cursor)).map(|(changes, _)| changes)
     }
@@ -225,6 +229,7 @@ mod tests {
             has_writers: true,
             acl_ids: Default::default(),
             allocation: Default::default(),
+            is_high_priority: false,
             is_immutable: false,
             quota_id: None,
         }

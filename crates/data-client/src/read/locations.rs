@@ -40,7 +40,12 @@ impl StorageClient {
     /// Asks the members once for the coded extents of `range`, which one request must cover. A failure yields none.
     pub async fn locate_coded_extents(&self, layout: Layout, range: Range<u64>, reader: Reader) -> CodedLocations {
         let target = ReadTarget { omit_payload: true, ..ReadTarget::new(layout, range, reader) };
-        let extents = self.select_extents(target).await.1.map(|selection| selection.response.coded_extents);
+        let extents = self
+            .with_priority(reader.is_high_priority)
+            .select_extents(target)
+            .await
+            .1
+            .map(|selection| selection.response.coded_extents);
         CodedLocations { extents: extents.unwrap_or_default(), has_failed: AtomicBool::new(false) }
     }
 

@@ -87,7 +87,7 @@ impl CodedWrite {
         let fragments = encode_payload(ranges, chunks, holder_ids.len()).into();
         let (ranges, receipts, commit_time) = (ranges.clone(), Vec::new(), SystemTime::UNIX_EPOCH);
         Some(Self {
-            client: client.clone(),
+            client: client.with_priority(target.is_high_priority),
             layout,
             offset,
             descriptor: Descriptor { group, data_id, session_id, request_id, ranges, receipts, commit_time },

@@ -11,8 +11,13 @@ use crate::decoding::{encode_ranges, generate_bytes};
 use crate::servers::{LAYOUT, Servers, receive_next};
 
 const CODED_RANGES: [Range<u64>; 2] = [2..4, 6..8];
-const LEASED_READER: Reader =
-    Reader { session_id: None, saved_generation: Some(Generation(0)), ignores_range_locks: false, observed_size: 0 };
+const LEASED_READER: Reader = Reader {
+    session_id: None,
+    saved_generation: Some(Generation(0)),
+    ignores_range_locks: false,
+    observed_size: 0,
+    is_high_priority: false,
+};
 
 /// Answers requests until `read` has finished. `select_extents` returns a member's payload, and whether the rest is coded.
 async fn serve_read<T>(

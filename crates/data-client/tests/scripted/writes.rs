@@ -22,6 +22,7 @@ pub fn create_target(is_shared: bool) -> WriteTarget {
         preserved_size: None,
         ignores_range_locks: false,
         is_bulk: false,
+        is_high_priority: false,
         append_token: None,
         confirmed_epoch: None,
     }

@@ -4,7 +4,7 @@ use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
-use epochfs_client::metadata::{EffectivePolicy, Policy, PolicySource, Redundancy};
+use epochfs_client::metadata::{EffectivePolicy, Policy, PolicySource, Priority, Redundancy};
 use epochfs_fuse::commands::{Command, CommandError, Query, send_command, send_query};
 
 use super::purge::{PurgePeriod, PurgeView, parse_purge_period, set_purge_period};
@@ -30,6 +30,9 @@ pub enum PolicyCommand {
         /// How the data of large writes is kept
         #[arg(long, group = "settings")]
         redundancy: Option<RedundancyArgument>,
+        /// The rank of reads, writes and metadata calls on the servers
+        #[arg(long, group = "settings")]
+        priority: Option<PriorityArgument>,
         /// Remove the files that nobody has used for this period of at least 2d, or `off`. The directory's owner may set
         /// this one too, for own files; the other settings are for root
         #[arg(long, group = "settings", value_name = "PERIOD", value_parser = parse_purge_period)]
@@ -50,6 +53,14 @@ pub enum RedundancyArgument {
     Coded,
 }
 
+#[derive(Clone, Copy, clap::ValueEnum)]
+pub enum PriorityArgument {
+    /// Each client gets an equal share. This is the default
+    Normal,
+    /// They get at least 90% of the servers' rate beside any other jobs, and those get the rest
+    High,
+}
+
 #[derive(serde::Serialize)]
 struct PolicyView {
     #[serde(flatten)]
@@ -62,8 +73,18 @@ impl PolicyCommand {
     pub fn run(self, global: &GlobalArguments) -> Result<()> {
         let (Self::Set { directory: path, .. } | Self::Show { path }) = &self;
         let describe_error = |verb| format!("cannot {verb} the policy of {}", escape_text(&path.to_string_lossy()));
-        if let Self::Set { redundancy: Some(redundancy), .. } = self {
-            set_redundancy(path, redundancy).with_context(|| describe_error("set"))?;
+        if let Self::Set { redundancy, priority, .. } = self
+            && (redundancy.is_some() || priority.is_some())
+        {
+            let redundancy = redundancy.map(|argument| match argument {
+                RedundancyArgument::Copies => Redundancy::Copies,
+                RedundancyArgument::Coded => Redundancy::Coded,
+            });
+            let priority = priority.map(|argument| match argument {
+                PriorityArgument::Normal => Priority::Normal,
+                PriorityArgument::High => Priority::High,
+            });
+            set_policy(path, Policy { redundancy, priority }).with_context(|| describe_error("set"))?;
         }
         if let Self::Set { purge_unused_after: Some(period), .. } = self {
             check_directory(path)
@@ -87,19 +108,15 @@ fn get_policy(path: &Path) -> Result<EffectivePolicy> {
     Ok(send_query(&path.canonicalize()?, Query::GetPolicy)?)
 }
 
-fn set_redundancy(path: &Path, argument: RedundancyArgument) -> Result<()> {
+fn set_policy(path: &Path, changes: Policy) -> Result<()> {
     check_directory(path)?;
-    let redundancy = match argument {
-        RedundancyArgument::Copies => Redundancy::Copies,
-        RedundancyArgument::Coded => Redundancy::Coded,
-    };
-    match send_command(path, &Command::SetPolicy(Policy { redundancy: Some(redundancy) })) {
+    match send_command(path, &Command::SetPolicy(changes)) {
         Err(CommandError::Failed(error)) if error.kind() == ErrorKind::PermissionDenied => {
-            bail!("only root may set the redundancy")
+            bail!("only root may set the redundancy or the priority")
         }
         result => result?,
     }
-    if redundancy == Redundancy::Coded {
+    if changes.redundancy == Some(Redundancy::Coded) {
         print_message(CODED_TRADE_OFFS);
     }
     Ok(())
@@ -114,5 +131,6 @@ fn format_policy(policy: &EffectivePolicy) -> String {
         PolicySource::MixedNames => "not all of the file's names are under the policy `coded`",
         PolicySource::Unrecorded => "the file is older than `upgrade finish`, or has names in over 64 directories",
     };
-    format!("redundancy: {redundancy} ({source})")
+    let priority = if policy.priority == Priority::High { "high" } else { "normal" };
+    format!("redundancy: {redundancy} ({source})\npriority: {priority}")
 }

@@ -24,6 +24,7 @@ mod lookup_batches;
 mod mutation_batches;
 mod notifier;
 mod policies;
+mod priority_admission;
 mod proposer;
 mod purge;
 mod quotas;
@@ -84,6 +85,7 @@ pub struct Leader {
     term: u64,
     notifier: Arc<Notifier>,
     proposals: mpsc::Sender<Proposal>,
+    priority_admission: priority_admission::PriorityAdmission,
     size_queries: SizeQueries,
     timestamp_queries: SharedQueries<Option<Timestamp>>,
     open_backup: OpenBackup,
@@ -125,6 +127,7 @@ impl Leader {
             term,
             notifier,
             proposals,
+            priority_admission: Default::default(),
             size_queries,
             timestamp_queries,
             open_backup,

@@ -25,7 +25,7 @@ impl Leader {
             | Operation::SetQuota { .. }
             | Operation::PurgeFiles(_) => true,
             Operation::SetAttributes { changes, .. } => changes.concerns_writers(),
-            ref operation => !self.is_supported(operation),
+            ref operation => !self.is_supported(operation) || self.needs_priority_permit(operation),
         };
         let size_bytes = check_request_limits(request).ok().filter(|_| !may_wait).ok_or(MetadataError::Pending)?;
         let ticket = self.begin_change(request).ok().filter(|ticket| self.find_conflict(request, ticket).is_none());

@@ -54,10 +54,12 @@ impl Leader {
         let is_link = matches!(request.operation, Operation::Link { .. });
         let ticket = self.begin_change(&request)?;
         self.resolve_conflicts(|| self.find_conflict(&request, &ticket).map_or(Ok(()), Err)).await;
+        let priority_permit = self.acquire_priority_permit(&request.operation).await;
         // The queue of proposals is fair, so no later request can overtake this one from here on.
         self.check_deadline(deadline)?;
         let change = self.create_change(request, end_offset);
         let applied = self.propose_with_ticket(change, size_bytes, Some(ticket), grant).await?;
+        drop(priority_permit);
         if let Some((inode_id, informed_id)) = timestamp_exchange {
             self.exchange_timestamps(inode_id, informed_id).await?;
         }

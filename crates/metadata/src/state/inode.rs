@@ -1,7 +1,8 @@
 //! The stored form of an inode.
 
 use epochfs_protocol::metadata::{
-    Allocation, Attributes, Contents, FileType, InodeAcls, InodeId, MetadataError, Name, Permissions, Policy, Timestamp,
+    Allocation, Attributes, Contents, FileType, InodeAcls, InodeId, MetadataError, Name, Permissions, Policy, Priority,
+    Timestamp,
 };
 use serde::{Deserialize, Serialize};
 
@@ -233,6 +234,7 @@ impl State {
             is_immutable: inode.is_immutable
                 || (open_file.is_none_or(|file| !file.summary.has_writer)
                     && self.is_sealed(inode_id, inode).unwrap_or(false)),
+            is_high_priority: data.is_some() && self.resolve_priority(inode_id, inode) == Priority::High,
         }
     }
 }

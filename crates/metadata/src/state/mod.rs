@@ -139,6 +139,9 @@ struct Header {
     /// See `Redundancies::policy_revision`. It shares the counter of the IDs, so a restore does not repeat it.
     #[serde(with = "epochfs_types::since_v4")]
     policy_revision: u64,
+    /// Until a directory gets the priority `high`, no inode's priority is resolved.
+    #[serde(with = "epochfs_types::since_v4")]
+    has_priority_policy: bool,
     /// Number of inodes that have the flag of `chattr +i`.
     #[serde(with = "epochfs_types::since_v4")]
     immutable_count: u64,

@@ -3,7 +3,7 @@
 //! A policy is stored only in the directory that sets it, and is found through the parents of an inode. Setting one, or
 //! moving a tree, therefore changes one inode.
 
-use epochfs_protocol::metadata::{EffectivePolicy, InodeId, Policy, PolicySource, Redundancies, Redundancy};
+use epochfs_protocol::metadata::{EffectivePolicy, InodeId, Policy, PolicySource, Priority, Redundancies, Redundancy};
 use epochfs_types::{DataId, FeatureVersion};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -60,12 +60,35 @@ type PolicyCache = FxHashMap<InodeId, Policy>;
 impl State {
     pub(super) fn set_policy(&mut self, directory_id: InodeId, changes: Policy) -> StateResult<()> {
         let mut directory = self.get_directory(directory_id)?;
-        let policy = changes.merge(directory.policy);
-        if std::mem::replace(&mut directory.policy, policy) != policy {
+        let (old_policy, policy) = (directory.policy, changes.merge(directory.policy));
+        if policy != old_policy {
+            directory.policy = policy;
             self.put_inode(directory_id, &directory);
+            self.header.has_priority_policy |= policy.priority == Some(Priority::High);
+        }
+        if policy.redundancy != old_policy.redundancy {
             self.header.policy_revision = self.allocate_id();
         }
         Ok(())
+    }
+
+    pub fn has_priority_policy(&self) -> bool {
+        self.header.has_priority_policy
+    }
+
+    /// Returns `false` if the inode does not exist.
+    pub fn has_high_priority(&self, inode_id: InodeId) -> bool {
+        self.get_inode(inode_id).is_ok_and(|inode| self.resolve_priority(inode_id, &inode) == Priority::High)
+    }
+
+    pub(super) fn resolve_priority(&self, inode_id: InodeId, inode: &Inode) -> Priority {
+        let is_high = |directory_id| {
+            let policy = self.resolve_policy(directory_id, &mut PolicyCache::default());
+            policy.is_ok_and(|policy| policy.priority == Some(Priority::High))
+        };
+        let directory_ids = inode.parents.0.iter().map(|(parent_id, _)| *parent_id);
+        let mut directory_ids = directory_ids.chain(inode.is_directory().then_some(inode_id));
+        if self.has_priority_policy() && directory_ids.any(is_high) { Priority::High } else { Priority::Normal }
     }
 
     /// Records the directory of the only name of a new `inode`.
@@ -95,12 +118,12 @@ impl State {
             _ if self.header.policy_revision == 0 || name_count == 0 => false,
             Some((old_id, new_id)) if inode.is_directory() => {
                 let mut resolve = |id| self.resolve_policy(id, cache).map(|policy| inode.policy.merge(policy));
-                resolve(old_id)? != resolve(new_id)?
+                resolve(old_id)?.redundancy != resolve(new_id)?.redundancy
             }
             _ if inode.is_directory() => false,
             _ => {
-                self.resolve_file_policy(&old_parents, inode.link_count, cache)?.redundancy
-                    != self.resolve_file_policy(&inode.parents, name_count, cache)?.redundancy
+                self.resolve_file_redundancy(&old_parents, inode.link_count, cache)?.0
+                    != self.resolve_file_redundancy(&inode.parents, name_count, cache)?.0
             }
         };
         if is_changed {
@@ -125,17 +148,17 @@ impl State {
         Ok(policy)
     }
 
-    fn resolve_file_policy(
+    fn resolve_file_redundancy(
         &self,
         parents: &ParentCounts,
         name_count: u32,
         cache: &mut PolicyCache,
-    ) -> StateResult<EffectivePolicy> {
+    ) -> StateResult<(Redundancy, PolicySource)> {
         let policies = parents.0.iter().map(|(parent_id, _)| self.resolve_policy(*parent_id, cache));
         let policies = policies.collect::<StateResult<SmallVec<[Policy; 1]>>>()?;
         let coded_count = policies.iter().filter(|policy| policy.redundancy == Some(Redundancy::Coded)).count();
         let is_recorded = parents.is_complete(name_count);
-        let (redundancy, redundancy_source) = match coded_count {
+        Ok(match coded_count {
             _ if !is_recorded => (Redundancy::Copies, PolicySource::Unrecorded),
             0 if policies.iter().all(|policy| policy.redundancy.is_none()) => {
                 (Redundancy::Copies, PolicySource::Default)
@@ -143,8 +166,7 @@ impl State {
             0 => (Redundancy::Copies, PolicySource::Inherited),
             _ if coded_count < policies.len() => (Redundancy::Copies, PolicySource::MixedNames),
             _ => (Redundancy::Coded, PolicySource::Inherited),
-        };
-        Ok(EffectivePolicy { redundancy, redundancy_source })
+        })
     }
 
     /// Returns the only inode that can have the contents `data_id`, or 0 if they have replaced others before version 4.
@@ -155,13 +177,19 @@ impl State {
 
     /// Returns the reply to a `GetPolicy`.
     pub fn get_policy(&self, inode_id: InodeId) -> StateResult<EffectivePolicy> {
-        let (inode, cache) = (self.get_inode(inode_id)?, &mut PolicyCache::default());
+        let inode = self.get_inode(inode_id)?;
+        let (redundancy, redundancy_source) = self.resolve_redundancy(inode_id, &inode)?;
+        Ok(EffectivePolicy { redundancy, redundancy_source, priority: self.resolve_priority(inode_id, &inode) })
+    }
+
+    fn resolve_redundancy(&self, inode_id: InodeId, inode: &Inode) -> StateResult<(Redundancy, PolicySource)> {
+        let cache = &mut PolicyCache::default();
         if let Ok(data) = inode.get_data()
             && self.find_data_owner(data.contents.layout.data_id)? != inode_id
         {
-            return Ok(EffectivePolicy { redundancy: Redundancy::Copies, redundancy_source: PolicySource::Unrecorded });
+            return Ok((Redundancy::Copies, PolicySource::Unrecorded));
         } else if !inode.is_directory() {
-            return self.resolve_file_policy(&inode.parents, inode.link_count, cache);
+            return self.resolve_file_redundancy(&inode.parents, inode.link_count, cache);
         }
         let redundancy = self.resolve_policy(inode_id, cache)?.redundancy;
         let redundancy_source = match (inode.policy.redundancy, redundancy) {
@@ -169,7 +197,7 @@ impl State {
             (None, Some(_)) => PolicySource::Inherited,
             (None, None) => PolicySource::Default,
         };
-        Ok(EffectivePolicy { redundancy: redundancy.unwrap_or_default(), redundancy_source })
+        Ok((redundancy.unwrap_or_default(), redundancy_source))
     }
 
     /// Returns the reply to a `GetRedundancies`.
@@ -179,11 +207,11 @@ impl State {
         for &data_id in data_ids.iter().filter(|_| policy_revision != 0) {
             if let Some(inode) = self.find_inode(self.find_data_owner(data_id)?)?
                 && inode.get_data().is_ok_and(|data| data.contents.layout.data_id == data_id)
-                && self.resolve_file_policy(&inode.parents, inode.link_count, cache)?.redundancy == Redundancy::Coded
+                && self.resolve_file_redundancy(&inode.parents, inode.link_count, cache)?.0 == Redundancy::Coded
             {
                 coded_data_ids.push(data_id);
             }
         }
-        Ok(Redundancies { coded_data_ids, policy_revision })
+        Ok(Redundancies { coded_data_ids, policy_revision, has_priority_policy: self.has_priority_policy() })
     }
 }

@@ -135,6 +135,9 @@ pub struct Attributes {
     /// The space that `fallocate` has reserved.
     #[serde(with = "epochfs_types::since_v4")]
     pub allocation: Allocation,
+    /// Whether it is a regular file with [`super::Priority::High`]. No lease covers it.
+    #[serde(with = "epochfs_types::since_v4")]
+    pub is_high_priority: bool,
     /// Whether the inode has the flag of `chattr +i`, or belongs to a committed checkpoint. Cached attributes can still have `false`.
     #[serde(with = "epochfs_types::since_v4")]
     pub is_immutable: bool,

@@ -16,17 +16,30 @@ pub enum Redundancy {
     Coded,
 }
 
+/// The rank of a file's reads, writes and metadata calls on the servers.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Priority {
+    /// Each client gets an equal share of what the files with `High` leave.
+    #[default]
+    Normal,
+    /// They go first.
+    High,
+}
+
 /// What one directory sets. Each setting that it lacks is that of its parent.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Policy {
     /// A file is coded only while this is `Coded` for the directories of all of its names.
     pub redundancy: Option<Redundancy>,
+    /// A file has `High` if that applies to the directory of any of its names.
+    pub priority: Option<Priority>,
 }
 
 impl Policy {
     /// Returns this policy, with the settings of `fallback` for those that it lacks.
     pub fn merge(self, fallback: Self) -> Self {
-        Self { redundancy: self.redundancy.or(fallback.redundancy) }
+        Self { redundancy: self.redundancy.or(fallback.redundancy), priority: self.priority.or(fallback.priority) }
     }
 }
 
@@ -44,6 +57,8 @@ pub struct EffectivePolicy {
     pub redundancy: Redundancy,
     /// The reason for it.
     pub redundancy_source: PolicySource,
+    /// The priority that applies.
+    pub priority: Priority,
 }
 
 /// The reason why a setting applies to an inode.
@@ -77,4 +92,6 @@ pub struct Redundancies {
     /// It is 0 until a policy is set. It rises with each commit that changes the answer for a file that keeps a name, and
     /// is not newer than `coded_data_ids`.
     pub policy_revision: u64,
+    /// Whether any directory has had [`Priority::High`].
+    pub has_priority_policy: bool,
 }

@@ -9,6 +9,7 @@ pub(super) mod full_pools;
 pub(super) mod health;
 pub(super) mod overload;
 pub(super) mod policies;
+pub(super) mod priorities;
 pub(super) mod reads;
 pub(super) mod rebuilds;
 pub(super) mod replacements;

@@ -75,6 +75,7 @@ impl PolicyFollower {
     }
 
     pub async fn poll_policies(self: Arc<Self>) -> Infallible {
+        let mut read_bytes = 0;
         loop {
             sleep(POLL_INTERVAL).await;
             let queries = {
@@ -85,7 +86,9 @@ impl PolicyFollower {
                 *next_data_id = last_data_id.copied().unwrap_or_default();
                 queries
             };
-            let is_needed = !queries.is_empty() || self.node.metrics.coded_bytes.get() > 0;
+            let previous_read_bytes = std::mem::replace(&mut read_bytes, self.node.metrics.client_read_bytes.get());
+            let is_needed =
+                !queries.is_empty() || read_bytes > previous_read_bytes || self.node.metrics.coded_bytes.get() > 0;
             if is_needed && self.node.follower.get_view().feature_version >= FeatureVersion::V4 {
                 // After a failure, the next scan of each group asks again.
                 self.query_policies(queries).await;
@@ -108,6 +111,7 @@ impl PolicyFollower {
             self.state.lock().last_request = Some((epoch, start_time, false));
             return vec![false; batch.len()];
         };
+        self.node.priority_gate.set_has_policy(reply.has_priority_policy);
         let (revision, coded_data_ids) = (reply.policy_revision, BTreeSet::from_iter(reply.coded_data_ids));
         let mut changed_groups = Vec::new();
         for (data_id, groups) in batch.iter().flatten() {

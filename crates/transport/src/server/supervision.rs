@@ -42,9 +42,10 @@ impl Server {
                     return Err(TransportError::Disconnected);
                 }
                 // A stalled request may hold memory that other connections are waiting for.
-                let has_waiters = [&*budgets.payloads, &budgets.bodies, &self.small_payload_budget]
-                    .into_iter()
-                    .any(Budget::has_waiters);
+                let has_waiters =
+                    [&*budgets.payloads, &budgets.bodies, &self.small_payload_budget, &self.high_priority_budget]
+                        .into_iter()
+                        .any(Budget::has_waiters);
                 let input_limit = if has_waiters { 1 } else { MAX_STALLED_CHECK_COUNT };
                 let output_limit = if self.options.reply_waiters.has_waiters() { 1 } else { MAX_STALLED_CHECK_COUNT };
                 if input_detector.count_stalled_checks(input) >= input_limit
@@ -92,11 +93,12 @@ impl Server {
     }
 
     fn send_report(&self, connection: &IncomingConnection, input: &Activity, interval: Duration) {
-        let budget = &self.budgets[Role::Client as usize].payloads;
+        let budgets = [&*self.budgets[Role::Client as usize].payloads, &self.high_priority_budget];
+        let budget = budgets[usize::from(connection.is_high_priority.load(Relaxed))];
         let is_input_held = connection.is_receiving.load(Relaxed) && !input.is_transferring();
         connection.outbox.push(Frame::create_keepalive(&ReportBody {
             read_request_count: (!is_input_held).then(|| connection.read_request_count.load(Relaxed)),
-            is_advancing: budget.is_advancing(),
+            is_advancing: budgets.map(Budget::is_advancing).contains(&true),
             grant_bytes: budget
                 .has_waiters()
                 .then(|| self.waiting_connections.compute_grant_bytes(budget.capacity_bytes)),

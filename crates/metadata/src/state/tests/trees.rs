@@ -9,7 +9,7 @@ use super::*;
 
 impl Namespace {
     fn set_redundancy(&mut self, path: &str, redundancy: Redundancy) {
-        let changes = Policy { redundancy: Some(redundancy) };
+        let changes = Policy { redundancy: Some(redundancy), ..Policy::default() };
         self.mutate(Operation::SetPolicy { directory_id: self.resolve_path(path).unwrap(), changes }).unwrap();
     }
 

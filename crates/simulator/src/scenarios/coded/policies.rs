@@ -37,7 +37,7 @@ pub fn use_no_spares(settings: &mut Settings) {
 pub(super) async fn keep_directory_coded(cluster: &Cluster, path: &'static str) {
     run_without_error(&cluster.draw_node(&[NodeKind::Client]), |client| async move {
         let directory_id = client.resolve_path(path).await?.inode_id;
-        client.set_policy(directory_id, Policy { redundancy: Some(Redundancy::Coded) }).await
+        client.set_policy(directory_id, Policy { redundancy: Some(Redundancy::Coded), ..Policy::default() }).await
     })
     .await;
 }
