@@ -147,7 +147,7 @@ of the preceding section had the same cause, and its fix only moved the end to t
 | The coordinator measures its waits | Not built. It cannot tell a holder's wait from a slow disk |
 | A server is busy only in a burst (chosen) | One condition in `load_tracker.rs` bounds every wait: backfill, conversion, rebuild, block repair and scrub |
 
-After 20 s of load, work goes through its window, which admits at least one operation and grows while the latency permits. That
+The limit was first 20 s, which would have put migration into the last third of a checkpoint at full size. After 60 s of load, work goes through its window, which admits at least one operation and grows while the latency permits. That
 covers a light load. A heavy one shrinks the window, so a migration then also gets a repair's share of the clients' bytes. The
 state has hysteresis, because each change of pace cancels the fetches in flight.
 

@@ -18,8 +18,8 @@ pub const BUSY_WRITE_BYTES: u64 = 64 * 1024;
 pub const BUSY_INTERVAL: Duration = Duration::from_millis(50);
 /// The same time while the pool has client writes. A server without writes for this long is not part of their job.
 const POOL_BUSY_INTERVAL: Duration = Duration::from_secs(1);
-/// Time under load after which the load is sustained.
-pub const MAX_BURST_DURATION: Duration = Duration::from_secs(20);
+/// Time under load after which the load is sustained. It is twice the target time of a checkpoint.
+pub const MAX_BURST_DURATION: Duration = Duration::from_secs(60);
 /// Idle time cancels this multiple of time under load, so a server is busy for at most 3/4 of any long period.
 const RECOVERY_FACTOR: u32 = 3;
 /// Time after which a load that the map leader has reported is ignored.
@@ -161,12 +161,12 @@ mod tests {
 
     #[test]
     fn server_is_busy_throughout_bursts_and_for_at_most_three_quarters_of_the_time() {
-        assert_eq!([(15, 25), (2, 4)].map(|(write, period)| count_busy_seconds(write, period)), [600, 500]);
-        assert_eq!([(1, 1), (50, 100)].map(|(write, period)| count_busy_seconds(write, period)), [20, 200]);
-        for period_seconds in 1..60 {
+        assert_eq!([(55, 100), (2, 4)].map(|(write, period)| count_busy_seconds(write, period)), [550, 500]);
+        assert_eq!([(1, 1), (100, 200)].map(|(write, period)| count_busy_seconds(write, period)), [60, 300]);
+        for period_seconds in (1..200).step_by(7) {
             for write_seconds in 0..=period_seconds {
                 let busy_seconds = count_busy_seconds(write_seconds, period_seconds);
-                assert!(busy_seconds <= 770, "{busy_seconds} s with writes for {write_seconds} of {period_seconds} s");
+                assert!(busy_seconds <= 810, "{busy_seconds} s with writes for {write_seconds} of {period_seconds} s");
             }
         }
     }

@@ -17,7 +17,7 @@ use crate::scenarios::run_without_error;
 use crate::settings::Settings;
 
 /// Far below the tenth of the migration deadline at which work would become urgent.
-const MAX_WORK_DURATION: Duration = Duration::from_secs(150);
+const MAX_WORK_DURATION: Duration = Duration::from_secs(200);
 const FILE_BYTES: usize = 4 << 20;
 /// With the smallest code, each holder gets a fragment that makes it busy.
 const LOAD_BYTES: usize = 512 << 10;
