@@ -32,7 +32,7 @@ const READ_INTERVAL: Duration = Duration::from_secs(2);
 const QUEUE_DELAY_DURING_READS: Duration = Duration::from_millis(4);
 const QUEUE_DELAY_WHILE_IDLE: Duration = Duration::from_millis(20);
 /// Time after which waiting backfill looks at the load and the settings again.
-pub const POLL_INTERVAL: Duration = Duration::from_millis(25);
+const POLL_INTERVAL: Duration = Duration::from_millis(25);
 /// The schedule is a straight line between these parts of the deadline. Before the first, no idle time was seen yet.
 /// After the second is slack for restarts and estimation errors.
 const SCHEDULE_FRACTIONS: (f64, f64) = (0.1, 0.8);
@@ -188,6 +188,7 @@ pub struct Pacer {
     read_window: Window,
     /// The records of other primaries' conversions.
     member_window: Window,
+    start_time: Instant,
 }
 
 /// A client's write, until it is synced.
@@ -227,7 +228,15 @@ impl Pacer {
         let write_windows = [2, 1].map(|min_count| Window::new(min_count, Duration::MAX));
         let read_window = Window::new(1, Duration::MAX);
         let member_window = Window::new(2, Duration::MAX);
-        Self { state: Mutex::default(), buffer_budget, buffer_bytes, write_windows, read_window, member_window }
+        Self {
+            state: Mutex::default(),
+            buffer_budget,
+            buffer_bytes,
+            write_windows,
+            read_window,
+            member_window,
+            start_time: Instant::now(),
+        }
     }
 
     pub fn start_client_write(&self, bytes: u64) -> ClientWrite<'_> {
@@ -274,6 +283,12 @@ impl Pacer {
         }
     }
 
+    /// All waiting work polls at the same times, so that it wakes the process once.
+    pub async fn wait_for_next_poll(&self) {
+        let poll_count = self.start_time.elapsed().as_nanos() / POLL_INTERVAL.as_nanos() + 1;
+        sleep_until(self.start_time + Duration::from_nanos((poll_count * POLL_INTERVAL.as_nanos()) as u64)).await;
+    }
+
     /// Returns whether clients write a burst to this server.
     pub fn is_busy(&self) -> bool {
         self.state.lock().is_busy(Instant::now())
@@ -282,7 +297,7 @@ impl Pacer {
     /// Waits for the end of a burst of client writes.
     pub async fn wait_until_idle(&self) {
         while self.is_busy() {
-            sleep(POLL_INTERVAL).await;
+            self.wait_for_next_poll().await;
         }
     }
 
@@ -338,7 +353,7 @@ impl Pacer {
                 self.enter_window(&self.write_windows[fetch.activity as usize], fetch.bytes).await
             }
             Admission::Wait => {
-                sleep(POLL_INTERVAL).await;
+                self.wait_for_next_poll().await;
                 None
             }
         }
@@ -376,7 +391,7 @@ impl Pacer {
                         return Some(disk_permit);
                     }
                 }
-                Admission::Wait => sleep(POLL_INTERVAL).await,
+                Admission::Wait => self.wait_for_next_poll().await,
             }
         }
     }

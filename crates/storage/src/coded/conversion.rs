@@ -12,7 +12,7 @@ use epochfs_replication::{
 use epochfs_runtime::{Safeguard, is_safeguard_enabled, record_coverage, spawn};
 use epochfs_types::{Descriptor, FeatureVersion, GroupIndex, MAX_EXTENT_BYTES, REPLICA_COUNT, Version};
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, timeout};
 
 use super::conversion_pace::RecordSize;
 use super::conversion_queue::ConversionQueue;
@@ -23,7 +23,7 @@ use crate::append::{Replication, Replicator};
 use crate::deletion::Deleter;
 use crate::holder::Holder;
 use crate::node::{CALL_TIMEOUT, HOLD_TIMEOUT, Node};
-use crate::pacer::{Activity, Fetch, POLL_INTERVAL, Priority};
+use crate::pacer::{Activity, Fetch, Priority};
 use crate::peer::Peer;
 use crate::space::{Reservation, Space, reserve_peer_space};
 use crate::transfer::Fetcher;
@@ -250,7 +250,7 @@ impl Converter {
             let (fetch, settings) = self.describe_work(job, written_bytes.div_ceil(REPLICA_COUNT as u64))?;
             let is_urgent = pacer.is_urgent(&fetch, &settings);
             if !is_urgent && pacer.has_writes_or_backfill() {
-                sleep(POLL_INTERVAL).await;
+                self.node.pacer.wait_for_next_poll().await;
             } else if pacer.request_start(&fetch, &settings).await {
                 return Ok((self.select_purpose(&fetch, &settings), is_urgent));
             }
@@ -278,7 +278,7 @@ impl Converter {
             self.describe_work(job, 0).is_ok_and(|(fetch, settings)| self.select_purpose(&fetch, &settings) == purpose)
         };
         loop {
-            sleep(POLL_INTERVAL).await;
+            self.node.pacer.wait_for_next_poll().await;
             if !self.assess_job(job).is_ok_and(|assessment| assessment.may_decode() || assessment.is_discarded)
                 || (purpose != FetchPurpose::UrgentBackfill && !has_same_pace())
             {
