@@ -58,6 +58,17 @@ The last column is the price: once a server's pauses are known, writes to its gr
 - Peers reported their mean latency, with overdue records counted at their age. For a server at a tenth of the speed, that
   swung between 230 and 1,050 ms, around the outlier threshold, and one verdict took 7 s. They now report the maximum.
 
+## Packet loss in a large pool
+
+With 300 servers and 6,000 mounts on 235 machines, a checkpoint without any fault passed 70 to 120 epochs, and so did a plain TCP
+load. Many were pairs of `down` and `healthy` within a second. TCP doubles its timeout after each loss, so a few heartbeats are
+very late while nine servers in ten are punctual, and the upper decile stayed low. For 12 servers, that decile is the third latest
+server. The pool's lateness is now at least that of the third latest failure domain, whatever its size. One or two starved racks
+therefore change nothing, and a real failure under such congestion is detected later, after at most 10 s.
+
+Only a unit test shows this. The run on separate machines was not repeated with this change alone, and its `slow` verdicts were not
+examined: some of those hosts had lost half of their processor time.
+
 ## Not built
 
 A timeout that grows with the number of silent servers would also delay the detection of a failed rack, wherever racks are

@@ -45,6 +45,9 @@ const MIN_SILENCE_TIMEOUT: Duration = Duration::from_millis(1600);
 const MAX_SILENCE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Between these limits, the timeout is this multiple of the server's, the pool's or the leader's jitter.
 const JITTER_FACTOR: u32 = 6;
+/// Late heartbeats in this many failure domains show congestion. Under packet loss, a few of hundreds of servers are
+/// much later than the pool's upper decile.
+const LATE_DOMAIN_COUNT: usize = 3;
 /// At most one in this many servers is slow or unstable. Beyond that, the others would gain less than they take over.
 const SERVERS_PER_AVOIDED_SERVER: usize = 5;
 
@@ -121,7 +124,7 @@ impl Detector {
         let partitioned_ids = self.find_partitioned_servers(state, &verdicts);
         verdicts.extend(partitioned_ids.into_iter().map(|id| (id, Liveness::Partitioned)));
         let complaints = self.collect_complaints();
-        verdicts.extend(self.find_down_servers(&complaints).into_iter().map(|id| (id, Liveness::Down)));
+        verdicts.extend(self.find_down_servers(state, &complaints).into_iter().map(|id| (id, Liveness::Down)));
 
         let verdicts = verdicts.into_iter().map(|(server_id, liveness)| (&self.servers[&server_id], liveness));
         let verdicts = verdicts.filter(|(evidence, liveness)| evidence.liveness != *liveness);
@@ -178,13 +181,14 @@ impl Detector {
         complaints
     }
 
-    fn find_down_servers(&self, complaints: &BTreeMap<ServerId, bool>) -> Vec<ServerId> {
+    fn find_down_servers(&self, state: &MapState, complaints: &BTreeMap<ServerId, bool>) -> Vec<ServerId> {
         let up_servers = || self.servers.iter().filter(|(_, evidence)| evidence.liveness != Liveness::Down);
         // If most servers are silent, the cause is more likely this leader, or their search for it.
         let is_majority_silent =
             2 * up_servers().filter(|(_, evidence)| evidence.is_silent(self.now)).count() > up_servers().count();
         let jitters = up_servers().map(|(_, evidence)| evidence.jitter.get_lateness(self.now));
         let pool_jitter = compute_upper_decile(jitters.collect()).max(self.own_jitter.get_lateness(self.now));
+        let pool_jitter = pool_jitter.max(self.compute_domain_jitter(state));
         let is_down = |server_id: &ServerId, evidence: &Evidence| {
             let silence = self.now - evidence.heartbeat_time;
             let timeout =
@@ -200,6 +204,18 @@ impl Detector {
             }
         };
         up_servers().filter(|(server_id, evidence)| is_down(server_id, evidence)).map(|(id, _)| *id).collect()
+    }
+
+    /// Returns the lateness that [`LATE_DOMAIN_COUNT`] failure domains have reached, each with its latest server.
+    fn compute_domain_jitter(&self, state: &MapState) -> Duration {
+        let mut jitters = BTreeMap::<&str, Duration>::new();
+        for (server_id, evidence) in &self.servers {
+            let jitter = jitters.entry(&state.map.servers[server_id].failure_domain).or_default();
+            *jitter = evidence.jitter.get_lateness(self.now).max(*jitter);
+        }
+        let mut jitters = Vec::from_iter(jitters.into_values());
+        jitters.sort_unstable();
+        jitters.into_iter().nth_back(LATE_DOMAIN_COUNT - 1).unwrap_or_default()
     }
 
     fn start_probes(&mut self, complaints: &BTreeMap<ServerId, bool>) -> Vec<Member> {

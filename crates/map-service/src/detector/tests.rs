@@ -252,6 +252,16 @@ fn late_heartbeats_lengthen_the_silence_timeout_until_they_are_regular_again() {
 }
 
 #[test]
+fn late_heartbeats_in_three_domains_of_a_large_pool_lengthen_every_silence_timeout() {
+    for (late_indexes, expected_verdicts) in [(vec![1, 2], vec![(50, Liveness::Down, 1600)]), (vec![1, 2, 3], vec![])] {
+        let mut leader = Leader::with_servers(60);
+        assert_eq!(leader.run(750, &Faults { frozen: late_indexes, ..Faults::default() }), []);
+        assert_eq!(leader.run(1000, &Faults::default()), []);
+        assert_eq!(leader.run(3000, &Faults { frozen: vec![50], ..Faults::default() }), expected_verdicts);
+    }
+}
+
+#[test]
 fn server_that_replies_to_its_peers_gets_the_longest_timeout() {
     let verdicts = Leader::new().run(11_000, &Faults { cut_from_leader: vec![2], ..Faults::default() });
     assert_eq!(verdicts, [(2, Liveness::Down, 10_000)]);
