@@ -28,6 +28,7 @@ describes the present, and [known issues](../docs/known-issues.md) lists the bug
 - [A disk fails alone](design/failed-disks.md)
 - [Failure detection under overload](design/failure-detection.md)
 - [Sharing a server between mounts](design/fair-sharing.md)
+- [Priorities](design/priorities.md)
 - [The fault test on real processes](design/fault-test.md)
 - [One feature version for the cluster](design/feature-version.md)
 - [The order of writes and explicit times](design/file-times.md)

@@ -42,9 +42,25 @@ varied by up to 20% there. The builds also differ in other changes, and no chang
 | 300, library | The same | 1.47, 1.32, 1.08, 1.56 | 51 s, 3.7 intervals |
 | 300, library | Final | 1.22, 1.24, 1.37, 1.26 | 54 s, 3.9 intervals |
 
-## Still open
+## The stall of over a second
 
-The goal of 1.15x is met in one of three runs on 300 idle servers. In the other two, the checkpoint in which the change starts takes
-1.45 and 1.54 times as long, and has a stall of over a second. That stall was not traced. Later checkpoints reach 1.2x; candidates are the
-records that are queued at a checkpoint's start, and the half second until the leader reports it. A run takes 44% more CPU time than
-before, perhaps for the smaller records and their admissions. Between checkpoints, conversions use only about a third of the disks' time.
+On 300 idle servers, two of three runs then had a checkpoint of 1.45 and 1.54 times the quiet one. I had suspected activations, first
+connections and queued records. `strace` of five servers showed another cost, the file in which each server saves the map:
+
+| Writes to that file | Bytes | Time of a 1.6 MB/s disk |
+|---|---|---|
+| The proposals of the change | 152 KiB | 0.1 s |
+| Their activations | 120 KiB | 0.08 s |
+| A replacement of the full file, with its reservations | 1,520 KiB | 1 s |
+
+All servers receive the same revisions, so all files are full at once, at a point of the change that depends on the pool's history. In the traced
+run, that point was between two checkpoints, and the slowest one took 1.05x. The file is now replaced only outside a burst of writes.
+The first two rows remain. They do not grow with the checkpoint, and take microseconds on real disks.
+
+## Processor time, and the small drain
+
+A profile of the change at 150 servers was flat, apart from 27% for context switches and wake-ups. Each of a primary's eight waiting
+conversions, and each fetch that waited at a holder, had its own timer of 25 ms. They now expire together.
+
+On 12 servers without limits, a drain took 3.9 s instead of 1.8 s. Its conversions waited for the backfill of all servers, although that
+had only descriptors to copy, and ended only with its reports to the map service. A backfill without payload bytes now delays nothing.
