@@ -29,12 +29,12 @@ impl Default for PriorityAdmission {
 
 impl PriorityAdmission {
     /// Records a mutation, and returns whether it needs a permit.
-    fn record_mutation(&self, is_high_priority: bool) -> bool {
+    fn record_mutation(&self, is_high_priority: bool, now: Instant) -> bool {
         let mut last_time = self.last_high_priority_time.lock();
         if is_high_priority {
-            *last_time = Some(Instant::now());
+            *last_time = Some(now);
         }
-        !is_high_priority && last_time.is_some_and(|time| time.elapsed() < ACTIVE_INTERVAL)
+        !is_high_priority && last_time.is_some_and(|time| now - time < ACTIVE_INTERVAL)
     }
 }
 
@@ -54,7 +54,10 @@ impl Leader {
             let inode_ids = if state.has_priority_policy() { list_affected_inodes(operation) } else { Vec::new() };
             Ok(inode_ids.into_iter().map(|inode_id| state.has_high_priority(inode_id)).max())
         });
-        is_high_priority.ok().flatten().is_some_and(|is_high| self.priority_admission.record_mutation(is_high))
+        is_high_priority
+            .ok()
+            .flatten()
+            .is_some_and(|is_high| self.priority_admission.record_mutation(is_high, Instant::now()))
     }
 
     /// Waits until `operation` may be proposed. Keep the result until it is applied.
@@ -68,14 +71,13 @@ impl Leader {
 mod tests {
     use super::*;
 
-    #[tokio::test(start_paused = true)]
-    async fn only_normal_mutations_shortly_after_one_of_high_priority_need_a_permit() {
-        let admission = PriorityAdmission::default();
+    #[test]
+    fn only_normal_mutations_shortly_after_one_of_high_priority_need_a_permit() {
+        let (admission, now) = (PriorityAdmission::default(), Instant::now());
         assert_eq!(
-            [false, true, false, true].map(|is_high| admission.record_mutation(is_high)),
+            [false, true, false, true].map(|is_high| admission.record_mutation(is_high, now)),
             [false, false, true, false]
         );
-        tokio::time::sleep(ACTIVE_INTERVAL).await;
-        assert!(!admission.record_mutation(false));
+        assert!(!admission.record_mutation(false, now + ACTIVE_INTERVAL));
     }
 }
