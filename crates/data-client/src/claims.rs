@@ -3,13 +3,13 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use epochfs_protocol::claims::{ClaimOutcome, Grantor, OpenClaimTable, RequestClaim};
+use epochfs_protocol::claims::{ClaimOutcome, Grantor, OpenClaimTable, RequestClaim, WIDE_SHARING_COUNT};
 use epochfs_runtime::{expect_more_events, get_random_u64, get_read_executor};
 use epochfs_transport::Payload;
 use epochfs_types::Epoch;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use crate::StorageClient;
 use crate::client::{Destination, create_backoff};
@@ -18,7 +18,10 @@ use crate::load::LaneKind;
 /// It exceeds the time for which a grantor holds a request, and that after which a failed link gets a relay.
 const GRANTOR_TIMEOUT: Duration = Duration::from_millis(1500);
 const MAX_ATTEMPT_COUNT: usize = 3;
-/// A server that opens its table this much later than the first one is not used.
+/// With many grantors, attempts also continue for these times while the server is up and while it is down. One of millions
+/// of connections is always slow, and the replacement that it causes stops all of the file's writers.
+const WIDE_SHARING_TIMEOUTS: (Duration, Duration) = (Duration::from_secs(20), Duration::from_secs(2));
+/// A server that opens its table this much later than half of them is not used.
 const MAX_OPEN_DELAY: Duration = Duration::from_millis(200);
 
 impl StorageClient {
@@ -41,10 +44,11 @@ impl StorageClient {
                 let request = OpenClaimTable { fence: destination.build_fence(None) };
                 self.call_server(destination, &request, GRANTOR_TIMEOUT).await.ok()
             };
+            let awaited_count = (server_ids.len() / 2).max(1);
             let replies = FuturesUnordered::from_iter(server_ids.into_iter().map(open_table));
             let mut replies = replies.filter_map(std::future::ready);
-            if let Some(first_grantor) = replies.next().await {
-                let mut grantors = vec![first_grantor];
+            let mut grantors: Vec<_> = replies.by_ref().take(awaited_count).collect().await;
+            if !grantors.is_empty() {
                 let other_replies = replies.map(|grantor| grantors.push(grantor)).count();
                 timeout(MAX_OPEN_DELAY, other_replies).await.ok();
                 return (grantors, map.epoch);
@@ -54,9 +58,11 @@ impl StorageClient {
     }
 
     /// Sends `request` to the server that its fence names. A server that does not answer counts as lacking the table.
-    pub async fn request_claim(&self, request: &RequestClaim) -> ClaimOutcome {
-        let (server_id, mut backoff) = (request.fence.server_id, create_backoff());
-        for _ in 0..MAX_ATTEMPT_COUNT {
+    ///
+    /// `grantor_count` is that of the file.
+    pub async fn request_claim(&self, request: &RequestClaim, grantor_count: usize) -> ClaimOutcome {
+        let (server_id, mut backoff, start_time) = (request.fence.server_id, create_backoff(), Instant::now());
+        for attempt_count in 1.. {
             let map = self.shared.routing.get_map();
             let call = {
                 // On the lane of reads, it waits behind no payload of a write. A connection runs on the thread that opens it.
@@ -70,10 +76,35 @@ impl StorageClient {
                     expect_more_events();
                     return reply.response;
                 }
-                Err(_) if map.servers.get(&server_id).is_none_or(|server| !server.is_up) => break,
-                Err(_) => self.wait_before_retry(map.epoch, &mut backoff).await,
+                Err(_) => {
+                    let is_up = map.servers.get(&server_id).is_some_and(|server| server.is_up);
+                    if has_grantor_failed(grantor_count, is_up, attempt_count, start_time.elapsed()) {
+                        break;
+                    }
+                    self.wait_before_retry(map.epoch, &mut backoff).await;
+                }
             }
         }
         ClaimOutcome::TableMissing
+    }
+}
+
+/// Returns whether to give up after `attempt_count` attempts without an answer, which have taken `elapsed_time`.
+fn has_grantor_failed(grantor_count: usize, is_up: bool, attempt_count: usize, elapsed_time: Duration) -> bool {
+    let (up_timeout, down_timeout) =
+        if grantor_count < WIDE_SHARING_COUNT { Default::default() } else { WIDE_SHARING_TIMEOUTS };
+    if is_up { attempt_count >= MAX_ATTEMPT_COUNT && elapsed_time >= up_timeout } else { elapsed_time >= down_timeout }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn widely_shared_file_waits_longer_for_a_silent_grantor() {
+        let count_attempts = |(grantor_count, is_up)| {
+            (1..).find(|count| has_grantor_failed(grantor_count, is_up, *count, GRANTOR_TIMEOUT * *count as u32))
+        };
+        assert_eq!([(3, true), (3, false), (300, true), (300, false)].map(count_attempts), [3, 1, 14, 2].map(Some));
     }
 }

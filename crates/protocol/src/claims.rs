@@ -27,6 +27,8 @@ crate::define_methods! {
 
 /// Upper limit of [`RequestClaim::optional_ranges`].
 pub const MAX_OPTIONAL_RANGE_COUNT: usize = 1024;
+/// A file that this many sessions have open gets a grantor on every server, and its clients wait longer for each.
+pub const WIDE_SHARING_COUNT: usize = 8;
 const REGION_STRIPE_COUNT: u64 = 4;
 
 /// Returns the length of each region of a file.

@@ -138,3 +138,15 @@ def test_write_that_waits_for_the_inode_lock_is_claimed_ahead():
     was_waiting = not writes[2].done()
     os.kill(second_holder_pid, signal.SIGCONT)
     assert (is_claimed_ahead, was_waiting, [write.result() for write in writes]) == (True, True, [77] * 3)
+
+
+def test_more_writers_replace_the_grantors_once():
+    start_cluster("--servers", 8, "--mounts", 10, "--groups", 16, "--memory-limit", "256MiB")
+    worker = Worker()
+    descriptors = open_on_mounts(worker, [0, 1])
+    for index in range(10):
+        descriptors += open_on_mounts(worker, [index] if index > 1 else [])
+        write_regions(worker, descriptors[index], str(index).encode() * (10 - index))
+    # A grantor that is slow can cause a second replacement. One for each further mount would make three.
+    assert sum_metric("metadata", "epochfs_metadata_grantor_replacements_total") in (1, 2)
+    check_regions(1, b"9876543210")

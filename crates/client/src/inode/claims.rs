@@ -42,6 +42,10 @@ impl Claims {
         self.get_claimed_end_offset(range.start) >= range.end
     }
 
+    pub fn count_grantors(&self) -> usize {
+        self.grantors.len()
+    }
+
     pub fn find_grantor(&self, region_index: u64) -> Option<Grantor> {
         Some(self.grantors[region_index.checked_rem(self.grantors.len() as u64)? as usize])
     }

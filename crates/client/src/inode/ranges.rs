@@ -155,7 +155,8 @@ impl Inode {
     }
 
     async fn send_claim(&self, ticket: ClaimTicket, request: &RequestClaim) -> ClaimOutcome {
-        let outcome = self.session.resources.storage.request_claim(request).await;
+        let grantor_count = self.state.lock().claims.count_grantors();
+        let outcome = self.session.resources.storage.request_claim(request, grantor_count).await;
         if let ClaimOutcome::Granted(end_offset) = outcome {
             record_coverage("claims: granted");
             let ranges = [&request.required_range].into_iter().chain(&request.optional_ranges);

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use epochfs_protocol::claims::{CheckOnlyWriters, GetGrantors, Grantor, GrantorSet, RecallClaims};
+use epochfs_protocol::claims::{CheckOnlyWriters, GetGrantors, GrantorSet, RecallClaims, WIDE_SHARING_COUNT};
 use epochfs_protocol::metadata::{InodeId, Notification};
 use epochfs_runtime::{Safeguard, is_safeguard_enabled, record_coverage, spawn};
 use epochfs_types::{Epoch, SessionId};
@@ -21,10 +21,8 @@ use super::{Leader, RequestResult};
 const SWEEP_INTERVAL: Duration = Duration::from_secs(2);
 /// A session that does not confirm within this time that it only writes counts as reading, or as paused.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_millis(500);
-/// A file gets one grantor for each session that has it open, as far as there are servers, and at least this many.
+/// The number of grantors of a file that fewer than [`WIDE_SHARING_COUNT`] sessions have open.
 const MIN_GRANTOR_COUNT: usize = 3;
-/// It gets new ones when that number has grown by this factor.
-const GROWTH_FACTOR: usize = 8;
 
 pub type ClaimedFiles = Mutex<BTreeMap<InodeId, ClaimedFile>>;
 
@@ -88,14 +86,11 @@ impl Leader {
                 let file = files.entry(inode_id).or_default();
                 let has_failed =
                     |set: &GrantorSet| failed_grantor.is_some_and(|grantor| set.grantors.contains(&grantor));
-                let is_outgrown = |grantors: &[Grantor], max_count: usize| {
-                    holder_count >= GROWTH_FACTOR * max_count && 2 * grantors.len() > max_count
-                };
+                // A replacement waits for every session with claims, so growth causes only one, while those are few.
+                let required_count = if holder_count < WIDE_SHARING_COUNT { MIN_GRANTOR_COUNT } else { usize::MAX };
                 match &file.grantors {
                     Grantors::Replacing(sender) => sender.subscribe(),
-                    Grantors::Chosen { set, max_count }
-                        if !has_failed(set) && !is_outgrown(&set.grantors, *max_count) =>
-                    {
+                    Grantors::Chosen { set, max_count } if !has_failed(set) && *max_count >= required_count => {
                         file.session_ids.insert(session_id);
                         return Ok(Some(GrantorSet {
                             minimum_epoch: minimum_epoch.max(set.minimum_epoch),
@@ -105,7 +100,7 @@ impl Leader {
                     _ => {
                         let (sender, receiver) = watch::channel(());
                         file.grantors = Grantors::Replacing(sender);
-                        let (leader, max_count) = (self.clone(), holder_count.max(MIN_GRANTOR_COUNT));
+                        let (leader, max_count) = (self.clone(), required_count);
                         spawn(
                             async move { leader.run_until_stopped(leader.replace_grantors(inode_id, max_count)).await },
                         );
