@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use epochfs_protocol::claims::{ClaimOutcome, Grantor, OpenClaimTable, RequestClaim, WIDE_SHARING_COUNT};
-use epochfs_runtime::{expect_more_events, get_random_u64, get_read_executor};
+use epochfs_runtime::{get_random_u64, get_read_executor};
 use epochfs_transport::Payload;
 use epochfs_types::Epoch;
 use futures::StreamExt;
@@ -72,10 +72,7 @@ impl StorageClient {
             };
             let Ok(mut call) = call else { break };
             match self.receive_reply(&mut call, GRANTOR_TIMEOUT).await {
-                Ok(reply) => {
-                    expect_more_events();
-                    return reply.response;
-                }
+                Ok(reply) => return reply.response,
                 Err(_) => {
                     let is_up = map.servers.get(&server_id).is_some_and(|server| server.is_up);
                     if has_grantor_failed(grantor_count, is_up, attempt_count, start_time.elapsed()) {

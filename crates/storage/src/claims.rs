@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use epochfs_protocol::claims::{ClaimOutcome, Grantor, MAX_OPTIONAL_RANGE_COUNT, OpenClaimTable, RequestClaim};
 use epochfs_protocol::storage::{Fence, Refusal};
-use epochfs_runtime::{Safeguard, expect_more_events, get_random_u64, is_safeguard_enabled, record_coverage};
+use epochfs_runtime::{Safeguard, get_random_u64, is_safeguard_enabled, record_coverage};
 use epochfs_types::SessionId;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -86,7 +86,6 @@ impl ClaimTables {
         self.check_receiver(&request.fence)?;
         let session_id = validate_request(&request)?;
         self.node.metrics.claim_requests.inc();
-        expect_more_events();
         let (deadline, mut may_cancel_recalls) = (Instant::now() + TAKEOVER_TIMEOUT, false);
         loop {
             let takeover = self.recall_finished.notified();
