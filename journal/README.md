@@ -100,6 +100,8 @@ describes the present, and [known issues](../docs/known-issues.md) lists the bug
 - [The cost of trims, shrinks and size queries](design/trim-cost.md)
 - [Small and full servers](design/unequal-servers.md)
 - [Coding in a pool that fills](design/unreserved-coding.md)
+- [Claims for waiting writers, and the time of shared slabs](design/waiting-writers.md)
+- [Writes without the inode lock](design/parallel-writes.md)
 - [The cost of one write call](design/write-call-cost.md)
 - [Keeping the blocks of one write call whole](design/write-calls.md)
 - [Write path: where a checkpoint's processor time goes](design/write-path.md)

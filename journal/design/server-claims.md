@@ -55,10 +55,18 @@ per rank. My unconfirmed explanation is that a small variable now lies in one or
 - Interleaved records became 1.5 to 2 times slower, although they needed one claim request for 10 to 55 writes. A quarter of the mount's time was
   `memmove`: the futures of a write had grown, and each request copies them. The future of a claim is now boxed; I did not measure that alone.
 
+## Replacements with 6,000 mounts
+
+A checkpoint of slabs on 300 servers ([time-profile.md](time-profile.md)) replaced its grantors four times, and its 104,000 requests for them waited
+up to 2 s each. By the code, two causes grow with the number of mounts. Both changes have tests, **but were not measured at that size**.
+
+| Cause | Change | Rejected on paper |
+|---|---|---|
+| The grantors were replaced whenever eight times as many mounts had opened the file | One replacement, at the eighth mount, to all servers | All servers from the start: each briefly shared file would cost 300 requests |
+| Any one of 1.8 million connections caused a replacement if it was silent for 4.5 s, or its server was briefly marked down | With eight or more grantors, a client tries for 20 s, or 2 s once the server is down | A probe by the leader, which is the busiest node. Replacing one grantor only: each mount writes to all regions, and the kernel queues its other ranks behind the first that waits |
+
 ## What remains
 
-- A mount waits for one claim at a time, because the kernel runs one write at a time. Its other ranks' next offsets are visible in `/proc`
-  while they wait, so one round trip could claim them all.
 - `stat` asks every mount that has had claims, and a replacement of grantors waits for all of them.
 - ROMIO's data sieving reads before each write, so it never gets claims.
 - A recall sends the holder's whole buffer of the file if any of it lies in the range.
