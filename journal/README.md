@@ -10,6 +10,7 @@ describes the present, and [known issues](../docs/known-issues.md) lists the bug
 - [A member reserves a group before it copies any of it](design/backfill-reservations.md)
 - [The baseline, and the targets against it](design/baseline.md)
 - [Bounded verification](design/bounded-verification.md)
+- [Cached data across `close`](design/cached-versions.md)
 - [The client's write order and retries](design/client-writes.md)
 - [Conversion and release of coded extents](design/coded-conversion.md)
 - [Servers ask which files stay coded](design/coded-policy.md)
@@ -89,6 +90,7 @@ describes the present, and [known issues](../docs/known-issues.md) lists the bug
 - [Slow connections](design/slow-connections.md)
 - [Spares relieve a slow holder](design/slow-holders.md)
 - [Admitting writes to a pool that is nearly full](design/space-admission.md)
+- [Skipping holes](design/sparse-search.md)
 - [Servers whose disks hang](design/stalled-disks.md)
 - [The store's layout and I/O](design/store.md)
 - [Descriptors with many ranges](design/strided-descriptors.md)
@@ -106,6 +108,7 @@ describes the present, and [known issues](../docs/known-issues.md) lists the bug
 - [Keeping the blocks of one write call whole](design/write-calls.md)
 - [Write path: where a checkpoint's processor time goes](design/write-path.md)
 - [Telling an uninspected `ftruncate` from the kernel's rollback](design/write-rollbacks.md)
+- [A writer beside its readers](design/write-turns.md)
 
 ## Bugs, by cause
 
