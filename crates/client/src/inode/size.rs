@@ -232,6 +232,7 @@ mod tests {
             is_high_priority: false,
             is_immutable: false,
             quota_id: None,
+            has_immutable_flag: false,
         }
     }
 

@@ -8,6 +8,7 @@ mod acls;
 mod allocations;
 mod attributes;
 mod backup;
+mod cached_reads;
 mod checkpoint_checks;
 mod checkpoints;
 mod command;
