@@ -84,7 +84,7 @@ impl Client {
             if session
                 .as_ref()
                 .and_then(|session| session.find_inode(inode_id))
-                .is_none_or(|inode| !inode.has_handles())
+                .is_none_or(|inode| inode.count_handles() == 0)
             {
                 cache.forget_file(inode_id);
             }

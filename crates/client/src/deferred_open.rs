@@ -1,4 +1,4 @@
-//! A read-only open that returns without a commit. See `docs/metadata.md`.
+//! A read-only open of a small file that returns without a request. See `docs/metadata.md`.
 //!
 //! The directory's read lease keeps the file unchanged, and its retention lease keeps it from being deleted. The file
 //! gets a handle if it stays open, or if a call needs one.
@@ -19,7 +19,7 @@ use crate::read_cache::FileVersion;
 use crate::session::SessionHandle;
 
 /// Time after which a file that is still open gets its handle.
-pub(crate) const HANDLE_DELAY: Duration = Duration::from_millis(20);
+const HANDLE_DELAY: Duration = Duration::from_millis(20);
 
 /// What the owner of a [`DeferredOpen`] has told its task.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -66,10 +66,6 @@ impl DeferredOpen {
             }
         });
         Self { handle_use, handle_id: id_receiver.shared() }
-    }
-
-    pub fn has_handle(&self) -> bool {
-        self.handle_id.clone().now_or_never().is_some()
     }
 
     /// Returns when the file has its handle.

@@ -10,7 +10,7 @@ use epochfs_protocol::metadata::{
     MAX_NAME_BYTES, Name, Operation, Outcome, RecallCursor, Timestamp,
 };
 use epochfs_runtime::{Safeguard, is_safeguard_enabled};
-use epochfs_types::Epoch;
+use epochfs_types::{BLOCK_SIZE_BYTES, Epoch};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::Error;
@@ -25,7 +25,7 @@ const MIN_PREFETCH_MISS_COUNT: u64 = 8;
 const ENTRIES_PER_MISS: u64 = 32;
 /// A client that has listed a directory probably uses all of it.
 const LISTED_ENTRIES_PER_MISS: u64 = 1024;
-/// A retention lease costs two commits, so the first files of a directory are opened without one.
+/// A retention lease costs two commits, so the first small files of a directory are opened without one.
 const MIN_RETENTION_OPEN_COUNT: u64 = 2;
 
 #[derive(Default)]
@@ -37,10 +37,7 @@ struct Directory {
     entries: FxHashMap<Name, InodeId>,
     missing_names: FxHashSet<Name>,
     miss_count: u64,
-    /// Counts the opens of small files, and those of large files that were closed soon.
-    short_open_count: u64,
-    /// The large files that the leader permits to open without a handle.
-    announced_ids: FxHashSet<InodeId>,
+    small_open_count: u64,
 }
 
 /// The state of the cache before a query was sent.
@@ -86,48 +83,18 @@ impl DirectoryCache {
         self.directories.contains_key(&inode_id)
     }
 
-    /// Returns the directory whose lease covers `inode_id`, if that is a regular file that is small or announced.
-    pub fn find_deferrable_file_parent(&self, inode_id: InodeId) -> Option<InodeId> {
-        let (parent_id, attributes) = self.files.get(&inode_id).filter(|(_, file)| file.contents.is_some())?;
-        let is_announced = self.directories.get(parent_id)?.announced_ids.contains(&inode_id);
-        (!attributes.needs_open_announcement() || is_announced).then_some(*parent_id)
-    }
-
-    fn find_parent_mut(&mut self, file_id: InodeId) -> Option<(InodeId, &mut Directory, bool)> {
-        let (parent_id, attributes) = self.files.get(&file_id).filter(|(_, file)| file.contents.is_some())?;
-        // A kernel caches the reads of an immutable file only if its open has a handle.
-        if attributes.has_immutable_flag && attributes.needs_open_announcement() {
-            return None;
-        }
-        Some((*parent_id, self.directories.get_mut(parent_id)?, attributes.needs_open_announcement()))
+    /// Returns the directory whose lease covers `inode_id`, if that is a regular file of at most one block.
+    pub fn find_small_file_parent(&self, inode_id: InodeId) -> Option<InodeId> {
+        let (parent_id, attributes) = self.files.get(&inode_id)?;
+        (attributes.contents.is_some() && attributes.size <= BLOCK_SIZE_BYTES).then_some(*parent_id)
     }
 
     /// Counts a read-only open, and returns the file's directory if that is worth a retention lease.
     pub fn record_open(&mut self, inode_id: InodeId) -> Option<InodeId> {
-        let (parent_id, directory, is_large) = self.find_parent_mut(inode_id)?;
-        directory.short_open_count += u64::from(!is_large);
-        (directory.short_open_count >= MIN_RETENTION_OPEN_COUNT).then_some(parent_id)
-    }
-
-    /// Counts a read-only open that would have needed no handle.
-    pub fn record_short_open(&mut self, inode_id: InodeId) {
-        if let Some((_, directory, true)) = self.find_parent_mut(inode_id) {
-            directory.short_open_count += 1;
-        }
-    }
-
-    /// Call it when the leader has accepted an announcement, for which the file was in `directory_id` at `start`.
-    pub fn record_announcement(&mut self, start: QueryStart, directory_id: InodeId, inode_id: InodeId) {
-        // A recall, or an own rename, can have overtaken the reply.
-        let is_current = start.cursor == self.cursor
-            && start.leader_change_count == self.leader_change_count
-            && !self.has_changed_since(start, directory_id);
-        if let Some((parent_id, directory, _)) = self.find_parent_mut(inode_id)
-            && is_current
-            && parent_id == directory_id
-        {
-            directory.announced_ids.insert(inode_id);
-        }
+        let parent_id = self.find_small_file_parent(inode_id)?;
+        let directory = self.directories.get_mut(&parent_id)?;
+        directory.small_open_count += 1;
+        (directory.small_open_count >= MIN_RETENTION_OPEN_COUNT).then_some(parent_id)
     }
 
     /// Returns the epoch that a read of a covered file needs.

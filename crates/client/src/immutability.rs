@@ -6,7 +6,6 @@ use epochfs_protocol::metadata::{InodeId, IsImmutable, MetadataError, Operation}
 use epochfs_runtime::Backoff;
 use tokio::time::Instant;
 
-use crate::call_token::run_until_withdrawn;
 use crate::{Client, Error};
 
 /// A mount closes its handle after `close` has returned, so a refusal because of a writer is repeated for this time.
@@ -38,19 +37,16 @@ impl CloseWait {
 
 impl Client {
     /// Makes a regular file or a directory immutable, or mutable again. It fails with `ETXTBSY` if any client keeps the
-    /// file open for writing for 3 s. A file becomes mutable only when no other client has it open; the call waits.
+    /// file open for writing for 3 s.
     ///
     /// The service refuses each change of an immutable inode, of its names and of its entries with `EPERM`.
     pub async fn set_immutable(&self, inode_id: InodeId, is_immutable: bool) -> Result<(), Error> {
         self.get_upgraded_session("the immutable flag").await?;
-        let (mut wait, mut backoff) = (None, Backoff::new(INITIAL_RETRY_DELAY, MAX_RETRY_DELAY));
+        let mut wait = None;
         loop {
             match self.mutate_attributes(Operation::SetImmutable { inode_id, is_immutable }).await {
                 Err(Error::Metadata(MetadataError::OpenForWriting))
                     if wait.get_or_insert_with(CloseWait::new).wait_for_retry().await => {}
-                Ok(attributes) if attributes.has_immutable_flag && !is_immutable => {
-                    run_until_withdrawn(backoff.wait_for_retry()).await?;
-                }
                 result => return result.map(drop),
             }
         }

@@ -89,10 +89,6 @@ pub(crate) struct Inode {
     quota: quota::KnownQuota,
     /// Whether the last cached read found a coded extent, so that descriptors are worth caching.
     was_last_read_coded: Arc<AtomicBool>,
-    /// Whether the records of one strided reader have touched those of another.
-    has_adjacent_readers: AtomicBool,
-    /// See [`crate::File::end_cached_reads`]. The service remembers it for as long as this client has a handle.
-    pub has_ended_cached_reads: AtomicBool,
     state: Mutex<State>,
 }
 
@@ -170,8 +166,6 @@ impl Inode {
             shared_handles: Default::default(),
             locks: LockState::default(),
             quota: Default::default(),
-            has_ended_cached_reads: AtomicBool::new(false),
-            has_adjacent_readers: AtomicBool::new(false),
             was_last_read_coded: Arc::default(),
             state: Mutex::new(state),
         }

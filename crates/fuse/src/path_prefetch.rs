@@ -187,7 +187,6 @@ mod tests {
         has_writers: false,
         is_immutable: false,
         quota_id: None,
-        has_immutable_flag: false,
         acl_ids: epochfs_client::metadata::AclIds { access: None, default: None },
         allocation: epochfs_client::metadata::Allocation { start_offset: 0, end_offset: 0, unwritten_bytes: 0 },
         is_high_priority: false,

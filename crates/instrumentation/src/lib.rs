@@ -125,8 +125,6 @@ pub enum Safeguard {
     CachedVersion,
     /// A primary that lacks versions lets no search for data skip its group.
     CompleteHoleSearch,
-    /// An open for writing waits for the sessions that have announced opens of its file.
-    OpenAnnouncement,
     /// A former member is released only when three members are complete.
     ReleaseRule,
     /// The status counts the copies of data that was written before a group's last release.

@@ -84,7 +84,6 @@ impl Routes<'_> {
             "recall_claims",
             |leader, request: RecallClaims| async move { leader.recall_claims(request).await },
         );
-        self.add_method("announce_open", |leader, request: AnnounceOpen| async move { leader.announce_open(request) });
         self.add_method("check_followers", |leader, request: CheckFollowers| async move {
             leader.check_followers(request).await
         });

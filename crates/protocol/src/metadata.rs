@@ -136,7 +136,6 @@ crate::define_methods! {
     503, Client: ReportSize => MetadataResponse<()>;
     504, Client: ClaimRanges => MetadataResponse<Option<RangeGrant>>;
     508, Client: CheckFollowers => MetadataResponse<bool>;
-    509, Client: AnnounceOpen => MetadataResponse<bool>;
     510, Client: Mutate => MetadataResponse<Outcome>;
     511, Client: MutateBefore => MetadataResponse<Outcome>;
     512, Client: MutateBatch => MetadataResponse<Vec<Result<Outcome, MetadataError>>>;

@@ -116,7 +116,6 @@ pub const SAFEGUARDS: &[Safeguard] = &[
     Safeguard::ConfirmedReadRetry,
     Safeguard::DescriptorCacheScope,
     Safeguard::CachedVersion,
-    Safeguard::OpenAnnouncement,
     Safeguard::CompleteHoleSearch,
     Safeguard::HolderRetirement,
     Safeguard::DrainReportEpoch,

@@ -30,8 +30,3 @@ fn hole_search_on_an_incomplete_primary_is_detected() {
 fn lookup_that_shares_an_earlier_query_is_detected() {
     require_failure(Safeguard::SharedQueryStart, "concurrent_lookups_of_one_client", "stale lookup");
 }
-
-#[test]
-fn writer_that_ignores_an_announced_open_is_detected() {
-    require_failure(Safeguard::OpenAnnouncement, "saves_beside_a_paused_announced_open", "stale size");
-}

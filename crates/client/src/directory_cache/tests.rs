@@ -30,7 +30,6 @@ fn build_attributes(inode_id: InodeId, file_type: FileType, size: u64) -> Attrib
         is_high_priority: false,
         is_immutable: false,
         quota_id: None,
-        has_immutable_flag: false,
     }
 }
 

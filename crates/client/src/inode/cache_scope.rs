@@ -24,8 +24,8 @@ impl State {
 }
 
 impl Inode {
-    pub fn has_handles(&self) -> bool {
-        !self.state.lock().handles.is_empty()
+    pub fn count_handles(&self) -> usize {
+        self.state.lock().handles.len()
     }
 
     /// Call it before `lease` is adopted. `attributes` are those of the reply to `granted_by`, without own changes.

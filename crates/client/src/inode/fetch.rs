@@ -15,26 +15,17 @@ use futures::future::{self, BoxFuture, Shared};
 use super::{Inode, split_range};
 use crate::extent_map::get_total_length;
 use crate::read_ahead::{PREFETCH_UNIT_BYTES, ReadPlan};
-use crate::read_cache::{CacheTag, Entries, Fetch, LocationFetch};
+use crate::read_cache::{Entries, Fetch, LocationFetch};
 
-/// Short reads are aligned to this, so that tiny reads do not each need a request.
+/// Cached ranges are aligned to this, so that tiny reads do not each need a request.
 const CACHE_ALIGNMENT_BYTES: u64 = 4096;
-
-/// The state of a file that a lease keeps unchanged for a read.
-#[derive(Clone, Copy)]
-pub(super) struct CachedFile {
-    pub layout: Layout,
-    pub size: u64,
-    pub reader: Reader,
-    pub tag: CacheTag,
-    /// Only the end of a lease on the file itself removes cached locations.
-    pub has_file_lease: bool,
-}
 
 /// What the fetches of one read have in common.
 #[derive(Clone, Copy)]
 struct FetchSettings {
-    file: CachedFile,
+    layout: Layout,
+    size: u64,
+    reader: Reader,
     /// Upper limit of the length of a fetch.
     unit_bytes: u64,
 }
@@ -59,31 +50,24 @@ impl Inode {
     /// Requests what the cache lacks of `range` and of the read-ahead window, and returns the entries of `range`.
     pub(super) fn start_fetches(
         &self,
-        file @ CachedFile { layout, size, tag, .. }: CachedFile,
+        layout: Layout,
+        size: u64,
         range: &Range<u64>,
         plan: &ReadPlan,
     ) -> Vec<(u64, Fetch)> {
         let mut window = range.start..range.end.max(plan.prefetch_end.min(size));
         // The members of a group send the parts of a long request in parallel.
-        let mut settings = FetchSettings { file, unit_bytes: PREFETCH_UNIT_BYTES };
+        let mut settings = FetchSettings { layout, size, reader: self.get_reader(), unit_bytes: PREFETCH_UNIT_BYTES };
         if self.should_fetch_whole_extents(range, &window) {
             (window.end, settings.unit_bytes) = (get_request_window(layout, window.end - 1).end, MAX_EXTENT_BYTES);
         }
+        // The holders of coded data send whole blocks anyway.
         let is_coded = self.was_last_read_coded.load(Relaxed);
-        // A coded extent can start at any offset, so a wider request can cost a block of the neighbouring one.
-        let is_short = window.end - window.start < BLOCK_SIZE_BYTES;
-        let aligned_window = align_range(&window, if is_short { CACHE_ALIGNMENT_BYTES } else { 1 });
-        let may_share_blocks = is_coded && plan.is_strided && !is_short;
-        let cache = &self.session.resources.read_cache;
+        let aligned_window = align_range(&window, if is_coded { BLOCK_SIZE_BYTES } else { CACHE_ALIGNMENT_BYTES });
+        // The first and the last block of a record can also belong to those of the other ranks on this client.
+        let shares_blocks = is_coded && plan.is_strided && self.count_handles() > 1;
+        let (cache, tag) = (&self.session.resources.read_cache, self.get_cache_tag());
         let mut entries = cache.lock_file(self.id, tag);
-        // A cached byte next to a record belongs to another rank on this client, which needs the same block.
-        let is_cached = |offset| entries.list_gaps(self.id, offset..offset + 1).is_empty();
-        if may_share_blocks
-            && plan.records.iter().any(|record| is_cached(record.end) || is_cached(record.start.saturating_sub(1)))
-        {
-            self.has_adjacent_readers.store(true, Relaxed);
-        }
-        let shares_blocks = may_share_blocks && self.has_adjacent_readers.load(Relaxed);
         let mut gaps = entries.list_gaps(self.id, aligned_window.start..aligned_window.end.min(size));
         // The alignment only widens a request that is needed anyway.
         gaps.retain(|gap| gap.start < window.end && gap.end > window.start);
@@ -101,7 +85,7 @@ impl Inode {
         entries.evict_excess();
         let next_offset = get_request_window(layout, window.end - 1).end;
         let is_stream = window.end - range.end >= PREFETCH_UNIT_BYTES && next_offset < size && !new_fetches.is_empty();
-        let next_locations = (is_stream && is_coded && file.has_file_lease)
+        let next_locations = (is_stream && self.was_last_read_coded.load(Relaxed))
             .then(|| self.find_or_insert_locations(settings, &(next_offset..next_offset + 1)));
         drop(entries);
         new_fetches.into_iter().for_each(|fetch| drop(fetch.now_or_never()));
@@ -128,17 +112,16 @@ impl Inode {
             entries.insert_entry(self.id, piece, fetch.clone());
             fetch
         };
-        let requests = gaps.into_iter().flat_map(|gap| split_into_requests(settings.file.layout, gap));
+        let requests = gaps.into_iter().flat_map(|gap| split_into_requests(settings.layout, gap));
         requests.flat_map(|request| split_range(request, settings.unit_bytes)).map(insert_fetch).collect()
     }
 
     /// The cache's entries must stay locked until they have the result, so that an invalidation finds it.
     fn create_fetch(&self, settings: FetchSettings, range: Range<u64>) -> Fetch {
         let (session, was_last_read_coded) = (self.session.clone(), self.was_last_read_coded.clone());
-        let uses_locations = settings.file.has_file_lease && was_last_read_coded.load(Relaxed);
-        let locations = uses_locations.then(|| self.find_or_insert_locations(settings, &range));
+        let locations = was_last_read_coded.load(Relaxed).then(|| self.find_or_insert_locations(settings, &range));
         share_request(async move {
-            let (storage, CachedFile { layout, reader, .. }) = (&session.resources.storage, settings.file);
+            let (storage, FetchSettings { layout, reader, .. }) = (&session.resources.storage, settings);
             if let Some(locations) = locations
                 && let Some(chunks) = storage
                     .with_priority(reader.is_high_priority)
@@ -155,7 +138,7 @@ impl Inode {
 
     /// Returns the coded extents around `range`. They spare the later reads there the round trip to a member.
     fn find_or_insert_locations(&self, settings: FetchSettings, range: &Range<u64>) -> LocationFetch {
-        let CachedFile { layout, size, reader, .. } = settings.file;
+        let FetchSettings { layout, size, reader, .. } = settings;
         let mut entries = self.session.resources.read_cache.lock_locations();
         if entries.list_gaps(self.id, range.clone()).is_empty()
             && let Some((_, locations)) = entries.use_range(self.id, range.clone()).pop()

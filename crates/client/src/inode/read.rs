@@ -11,11 +11,9 @@ use epochfs_runtime::record_coverage;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::Inode;
-use super::fetch::CachedFile;
 use crate::Error;
 use crate::extent_map::{ExtentMap, get_total_length, slice_chunks};
 use crate::read_ahead::ReadPlan;
-use crate::read_cache::{CacheTag, FileVersion};
 
 /// Upper limit of the requests that one uncached read has in flight.
 const MAX_CONCURRENT_REQUEST_COUNT: usize = 16;
@@ -54,39 +52,15 @@ impl Inode {
             Ok(unsaved_chunks) => return Ok(unsaved_chunks),
             Err(read_index) => OverlayGuard { inode: self, read_index },
         };
-        let (layout, reader, tag) = (contents.layout, self.get_reader(), self.get_cache_tag());
-        let file = CachedFile { layout, size, reader, tag, has_file_lease: true };
-        let mut extents = match self.read_cached(file, &range, plan).await {
+        let mut extents = match self.read_cached(contents.layout, size, &range, plan).await {
             Ok(extents) => extents,
             // The cache widens its requests, and a group that has lost data refuses the bytes around a rewritten range.
             Err(Error::Data(DataError::Unreadable)) => self.read_exact_range(contents.layout, &range).await?,
             // The cache may have held the error of an earlier read.
-            Err(_) => {
-                let file = CachedFile { reader: self.get_reader(), tag: self.get_cache_tag(), ..file };
-                self.read_cached(file, &range, &ReadPlan::default()).await?
-            }
+            Err(_) => self.read_cached(contents.layout, size, &range, &ReadPlan::default()).await?,
         };
         extents.insert_from(&overlay_guard.take_overlay(), &range);
         Ok(extents.into_chunks())
-    }
-
-    /// Like [`Self::read`], if the read lease of the file's directory covers the file throughout the call.
-    pub async fn read_without_handle(&self, range: &Range<u64>, plan: &ReadPlan) -> Option<Vec<Bytes>> {
-        let session = &self.session;
-        let (attributes, minimum_epoch) =
-            session.find_leased_attributes(self.id).filter(|(file, _)| file.needs_open_announcement())?;
-        let (contents, version, size) = (attributes.contents?, FileVersion::from(attributes), attributes.size);
-        if range.start >= size {
-            return Some(Vec::new());
-        }
-        let (session_id, saved_generation) = (Some(session.id), Some(contents.generation));
-        let (reader, tag) =
-            (Reader { session_id, saved_generation, ..Default::default() }, CacheTag::Version(session.id, version));
-        let file = CachedFile { layout: contents.layout, size, reader, tag, has_file_lease: false };
-        session.resources.storage.get_routing(minimum_epoch).await;
-        let extents = self.read_cached(file, &(range.start..range.end.min(size)), plan).await.ok()?;
-        record_coverage("read: large file without a handle");
-        (FileVersion::from(session.find_leased_attributes(self.id)?.0) == version).then(|| extents.into_chunks())
     }
 
     pub(super) fn get_reader(&self) -> Reader {
@@ -103,9 +77,15 @@ impl Inode {
         }
     }
 
-    async fn read_cached(&self, file: CachedFile, range: &Range<u64>, plan: &ReadPlan) -> Result<ExtentMap, Error> {
+    async fn read_cached(
+        &self,
+        layout: Layout,
+        size: u64,
+        range: &Range<u64>,
+        plan: &ReadPlan,
+    ) -> Result<ExtentMap, Error> {
         let mut extents = ExtentMap::default();
-        for (offset, fetch) in self.start_fetches(file, range, plan) {
+        for (offset, fetch) in self.start_fetches(layout, size, range, plan) {
             let chunks = fetch.await.inspect_err(|_| self.discard_cached_data())?;
             extents.insert_chunks(offset, &chunks, range);
         }

@@ -232,7 +232,6 @@ mod tests {
             is_high_priority: false,
             is_immutable: false,
             quota_id: None,
-            has_immutable_flag: false,
         }
     }
 

@@ -7,9 +7,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use epochfs_data_client::Reader;
-use epochfs_protocol::metadata::{AnnounceOpen, Attributes, InodeId, Operation};
-use epochfs_runtime::{get_boot_time, record_coverage, spawn};
-use epochfs_types::{Epoch, FeatureVersion};
+use epochfs_protocol::metadata::{Attributes, InodeId, Operation};
+use epochfs_runtime::{get_boot_time, spawn};
 use tokio::sync::{OwnedRwLockReadGuard, RwLock};
 
 use super::Session;
@@ -43,46 +42,13 @@ impl Session {
         if self.directories.cache.lock().has_expired(get_boot_time() + MIN_REMAINING_LEASE_TIME) {
             self.renew_directory_leases(directory_id).await.ok()?;
         }
-        self.announce_open(directory_id, inode_id).await?;
         // The guard comes first, so that a recall either prevents the open or waits for it.
         let guard = lease.try_read_owned().ok().filter(|is_returned| !**is_returned)?;
         let attributes = self.read_directory_cache(|cache, now| {
             let attributes = cache.find_attributes(inode_id, now + MIN_REMAINING_LEASE_TIME);
-            attributes.filter(|_| cache.find_deferrable_file_parent(inode_id) == Some(directory_id))
+            attributes.filter(|_| cache.find_small_file_parent(inode_id) == Some(directory_id))
         })?;
         Some((attributes, guard))
-    }
-
-    /// Makes the file's writers wait for this session. For a small file, they do so anyway.
-    async fn announce_open(&self, directory_id: InodeId, inode_id: InodeId) -> Option<()> {
-        let start = {
-            let cache = self.directories.cache.lock();
-            if cache.find_deferrable_file_parent(inode_id).is_some() {
-                return Some(());
-            }
-            cache.begin_query(get_boot_time())
-        };
-        let request = AnnounceOpen { session_id: self.id, inode_id, cursor: start.cursor };
-        let is_supported = *self.feature_version.lock() >= FeatureVersion::V4;
-        let is_accepted = is_supported && self.call_metadata(&request).await.ok()?;
-        is_accepted.then(|| {
-            record_coverage("lease: open announced");
-            self.directories.cache.lock().record_announcement(start, directory_id, inode_id);
-        })
-    }
-
-    pub fn record_short_open(&self, inode_id: InodeId) {
-        if *self.feature_version.lock() >= FeatureVersion::V4 {
-            self.directories.cache.lock().record_short_open(inode_id);
-        }
-    }
-
-    /// Returns the attributes of a file that a read lease covers, and the epoch that a read of it needs.
-    pub fn find_leased_attributes(&self, inode_id: InodeId) -> Option<(Attributes, Epoch)> {
-        self.read_directory_cache(|cache, now| {
-            cache.find_deferrable_file_parent(inode_id)?;
-            Some((cache.find_attributes(inode_id, now)?, cache.get_minimum_epoch()))
-        })
     }
 
     async fn hold_retention_lease(self: Arc<Self>, directory_id: InodeId) {
@@ -108,8 +74,12 @@ impl Session {
 
     /// Returns all bytes of a small file, if a read lease covers it throughout the call.
     pub async fn read_leased_file(&self, inode_id: InodeId) -> Option<Bytes> {
-        let find_attributes =
-            || self.find_leased_attributes(inode_id).filter(|(file, _)| !file.needs_open_announcement());
+        let find_attributes = || {
+            self.read_directory_cache(|cache, now| {
+                cache.find_small_file_parent(inode_id)?;
+                Some((cache.find_attributes(inode_id, now)?, cache.get_minimum_epoch()))
+            })
+        };
         let (attributes, minimum_epoch) = find_attributes()?;
         let (contents, version) = (attributes.contents?, FileVersion::from(attributes));
         let cached_data = self.directories.small_files.lock().find_data(version);

@@ -3,7 +3,7 @@
 //! No save would wait for such a session, whose kernel keeps the file's size and pages beyond the read lease. A session
 //! confirms the recall of a directory only when its files have handles.
 
-use epochfs_protocol::metadata::{Access, AnnounceOpen, Attributes, InodeId, Mutate, Operation};
+use epochfs_protocol::metadata::{Access, InodeId, Mutate, Operation};
 use epochfs_runtime::record_coverage;
 use epochfs_types::SessionId;
 
@@ -12,10 +12,6 @@ use super::{Leader, RequestResult};
 use crate::state::{State, StateResult, split_failure};
 
 impl Leader {
-    pub fn announce_open(&self, AnnounceOpen { session_id, inode_id, cursor }: AnnounceOpen) -> RequestResult<bool> {
-        Ok(self.notifier.update_leases(|table, _| table.announce_open(session_id, inode_id, cursor)))
-    }
-
     /// Returns a conflict if `request` must wait for another session's opens, or for an earlier leader's read leases.
     pub(super) fn find_deferred_opens(&self, request: &Mutate) -> Option<Conflict> {
         let (inode_id, name) = match &request.operation {
@@ -37,8 +33,8 @@ impl Leader {
             let file =
                 name.map_or_else(|| state.get_committed_attributes(inode_id), |name| state.lookup(inode_id, name));
             // The first writer has already waited, and the repetition of its request must return its lease.
-            let file = split_failure(file)?.ok().filter(|file| !file.has_writers);
-            Ok(file.and_then(|file| self.find_unconfirmed_directory(state, request.session_id, &file)))
+            let file = split_failure(file)?.ok().filter(|file| file.permits_deferred_opens());
+            Ok(file.and_then(|file| self.find_unconfirmed_directory(state, request.session_id, file.inode_id)))
         };
         // After an error, the proposal fails too.
         self.read_state(find_directory).ok()?.map(Conflict::DeferredOpens)
@@ -46,8 +42,7 @@ impl Leader {
 
     /// Recalls the directories through which another session than `writer_id` can have opened `file_id`, and returns
     /// one whose recall is unconfirmed.
-    fn find_unconfirmed_directory(&self, state: &State, writer_id: SessionId, file: &Attributes) -> Option<InodeId> {
-        let file_id = file.inode_id;
+    fn find_unconfirmed_directory(&self, state: &State, writer_id: SessionId, file_id: InodeId) -> Option<InodeId> {
         let is_other_holder = |directory_id, id| id != writer_id && state.holds_retention_lease(directory_id, id);
         // The file can have been opened through a name that it has lost since.
         let mut directory_ids = Vec::from_iter(state.iter_retaining_directories(file_id));
@@ -56,9 +51,6 @@ impl Leader {
             // A session's own rename or link has not recalled its lease.
             directory_ids.iter().for_each(|directory_id| table.recall_readers(*directory_id, Some(writer_id), now));
             let readers = directory_ids.iter().flat_map(|directory_id| table.iter_unconfirmed_readers(*directory_id));
-            let readers = readers.filter(|(directory_id, session_id)| {
-                !file.needs_open_announcement() || table.may_have_announced_open(*session_id, *directory_id, file_id)
-            });
             let mut readers = readers.chain(table.inherited.iter_holders(file_id));
             readers.find(|(directory_id, session_id)| is_other_holder(*directory_id, *session_id)).map(|(id, _)| id)
         })

@@ -38,10 +38,6 @@ impl InheritedLeases {
         }
     }
 
-    pub fn is_holder(&self, directory_id: InodeId, session_id: SessionId) -> bool {
-        self.directories.get(&directory_id).is_some_and(|directory| directory.holder_ids.contains(&session_id))
-    }
-
     /// Returns the directory and the holder of each lease under which `file_id` can be open.
     pub fn iter_holders(&self, file_id: InodeId) -> impl Iterator<Item = (InodeId, SessionId)> {
         let directories = self.directories.iter().filter(move |(_, directory)| match &directory.file_ids {

@@ -10,7 +10,7 @@ use std::time::Duration;
 use epochfs_protocol::metadata::{DIRECTORY_LEASE_TIME, InodeId, LeaseGrant, Notification, RecallCursor};
 use epochfs_runtime::{Safeguard, is_safeguard_enabled};
 use epochfs_types::SessionId;
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use tokio::time::Instant;
 
@@ -28,8 +28,6 @@ const ACCESS_QUIET_TIME: Duration = Duration::from_millis(1500);
 const MAX_ACCESS_RECALL_DELAY: Duration = Duration::from_secs(600);
 /// Upper limit of the leased directories and files. At the limit, all read leases are recalled.
 const MAX_INODE_COUNT: usize = 4 << 20;
-/// At this number of announced opens, further ones are refused.
-const MAX_ANNOUNCEMENT_COUNT: usize = 4 << 20;
 const MAX_REPLY_RECALL_COUNT: usize = 4096;
 
 struct SessionLeases {
@@ -55,8 +53,6 @@ struct DirectoryLeases {
     recall_deadline: Option<Instant>,
     /// The sequence number of each session's unconfirmed recall, also after its lease has expired.
     unconfirmed_readers: BTreeMap<SessionId, u64>,
-    /// The large files that each session can have open without a handle, until it has confirmed a recall.
-    announced_ids: BTreeMap<SessionId, FxHashSet<InodeId>>,
     /// The files whose attributes a lease has covered.
     file_ids: Vec<InodeId>,
     last_grant_time: Option<Instant>,
@@ -105,8 +101,6 @@ pub struct LeaseTable {
     parent_ids: FxHashMap<InodeId, InodeId>,
     pin_counts: FxHashMap<Pin, usize>,
     recent_changes: FxHashMap<InodeId, RecentChange>,
-    /// An upper bound of the announced opens, which each sweep makes exact.
-    announcement_count: usize,
     events: Vec<Event>,
 }
 
@@ -122,7 +116,6 @@ impl LeaseTable {
             parent_ids,
             pin_counts,
             recent_changes,
-            announcement_count: 0,
             events,
         }
     }
@@ -194,32 +187,6 @@ impl LeaseTable {
             self.directories.entry(directory_id).or_default().file_ids.push(file_id);
         }
         is_covered
-    }
-
-    /// Returns whether the session may open `file_id` without a handle, until the next recall of its directory.
-    pub fn announce_open(&mut self, session_id: SessionId, file_id: InodeId, cursor: RecallCursor) -> bool {
-        let recall_count = self.sessions.get(&session_id).map(|session| session.recall_count);
-        let is_current = cursor.leader_id == self.leader_id && Some(cursor.sequence) == recall_count;
-        let directory = self.parent_ids.get(&file_id).and_then(|parent_id| self.directories.get_mut(parent_id));
-        // The confirmation of an earlier recall would remove the announcement.
-        let Some(directory) = directory.filter(|directory| {
-            directory.reader_ids.contains(&session_id) && !directory.unconfirmed_readers.contains_key(&session_id)
-        }) else {
-            return false;
-        };
-        let is_accepted = is_current && self.announcement_count < MAX_ANNOUNCEMENT_COUNT;
-        if is_accepted && is_safeguard_enabled(Safeguard::OpenAnnouncement) {
-            directory.announced_ids.entry(session_id).or_default().insert(file_id);
-            self.announcement_count += 1;
-        }
-        is_accepted
-    }
-
-    /// An earlier leader can have accepted any announcement.
-    pub fn may_have_announced_open(&self, session_id: SessionId, directory_id: InodeId, file_id: InodeId) -> bool {
-        let find_ids = |directory: &DirectoryLeases| Some(directory.announced_ids.get(&session_id)?.contains(&file_id));
-        self.inherited.is_holder(directory_id, session_id)
-            || self.directories.get(&directory_id).and_then(find_ids).unwrap_or(false)
     }
 
     /// Returns the directory whose leases cover `inode_id`, or else `inode_id`.
@@ -304,11 +271,11 @@ impl LeaseTable {
         let remaining_count = session.recall_count.saturating_sub(cursor.sequence) as usize;
         for inode_id in session.unconfirmed_ids.drain(..session.unconfirmed_ids.len().saturating_sub(remaining_count)) {
             self.inherited.remove_holder(inode_id, session_id);
-            let Some(directory) = self.directories.get_mut(&inode_id) else { continue };
-            let DirectoryLeases { recalls, unconfirmed_readers, announced_ids, .. } = directory;
+            let Some(DirectoryLeases { recalls, unconfirmed_readers, .. }) = self.directories.get_mut(&inode_id) else {
+                continue;
+            };
             if unconfirmed_readers.get(&session_id).is_some_and(|sequence| *sequence <= cursor.sequence) {
                 unconfirmed_readers.remove(&session_id);
-                announced_ids.remove(&session_id);
             }
             if recalls.get(&session_id).is_some_and(|(sequence, _)| *sequence <= cursor.sequence) {
                 recalls.remove(&session_id);
@@ -393,8 +360,6 @@ impl LeaseTable {
             }
             true
         });
-        let announced_ids = self.directories.values().flat_map(|directory| directory.announced_ids.values());
-        self.announcement_count = announced_ids.map(FxHashSet::len).sum();
         idle_ids.into_iter().for_each(|directory_id| self.recall_readers(directory_id, None, now));
     }
 }

@@ -8,7 +8,6 @@ mod acls;
 mod allocations;
 mod attributes;
 mod backup;
-mod cached_reads;
 mod checkpoint_checks;
 mod checkpoints;
 mod command;

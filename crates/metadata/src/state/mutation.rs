@@ -193,9 +193,6 @@ impl State {
             }
             Operation::RemoveTree { entry, directory_id, user } => finish(self.detach_tree(&entry, directory_id, user)),
             Operation::SetPolicy { directory_id, changes } => finish(self.set_policy(directory_id, changes)),
-            Operation::SetImmutable { inode_id, is_immutable: false } => {
-                self.try_clear_immutable(inode_id, session_id).map(Outcome::Attributes)
-            }
             Operation::SetImmutable { inode_id, is_immutable } => {
                 self.set_immutable(inode_id, is_immutable).map(Outcome::Attributes)
             }

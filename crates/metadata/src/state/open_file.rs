@@ -61,9 +61,6 @@ pub struct Holder {
     /// `None` while only the handles have leases.
     #[serde(with = "epochfs_types::since_v4")]
     pub session_lease: Option<SessionLease>,
-    /// Whether the session has asked to make the file mutable. Its kernel then serves no read of the file.
-    #[serde(with = "epochfs_types::since_v4")]
-    pub has_ended_cached_reads: bool,
 }
 
 impl Holder {

@@ -69,7 +69,7 @@ impl State {
         }
         let file = self.get_committed_attributes(file_id)?;
         let has_other_name = file.link_count > 1 || self.is_retained(file_id);
-        require(!(has_other_name && file.contents.is_some() && !file.has_writers), MetadataError::LeaseHeld)
+        require(!(has_other_name && file.contents.is_some() && file.permits_deferred_opens()), MetadataError::LeaseHeld)
     }
 
     fn scan_retained_files(&self, directory_id: InodeId, limit: usize) -> Result<Vec<(Key, ())>, StateError> {

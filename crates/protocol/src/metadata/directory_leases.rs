@@ -93,23 +93,10 @@ pub struct Removal {
     pub time: Timestamp,
 }
 
-/// Asks for permission to open a file of more than one block without a handle, until its directory is recalled.
-///
-/// The result is false if the session has no read lease on the file. It needs feature version 4.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct AnnounceOpen {
-    /// The caller.
-    pub session_id: SessionId,
-    /// The file.
-    pub inode_id: InodeId,
-    /// The recalls that the caller has applied.
-    pub cursor: RecallCursor,
-}
-
 impl Attributes {
-    /// Returns whether an open without a handle needs an [`AnnounceOpen`] first.
-    pub fn needs_open_announcement(&self) -> bool {
-        self.size > BLOCK_SIZE_BYTES
+    /// Returns whether a session can have this file open without a handle, if it has a retention lease.
+    pub fn permits_deferred_opens(&self) -> bool {
+        self.size <= BLOCK_SIZE_BYTES && !self.has_writers
     }
 }
 

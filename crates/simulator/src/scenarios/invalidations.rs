@@ -212,15 +212,6 @@ enum NameChange {
 /// A save waits for a paused client that has just opened the file without a handle. That includes a file that has
 /// moved, and a new leader that does not read the file's directory.
 pub(super) async fn saves_beside_a_paused_deferred_open(injector: Arc<Injector>) {
-    save_beside_a_paused_deferred_open(injector, 0).await;
-}
-
-/// The same for a file whose opens must be announced.
-pub(super) async fn saves_beside_a_paused_announced_open(injector: Arc<Injector>) {
-    save_beside_a_paused_deferred_open(injector, 2 * epochfs_types::BLOCK_SIZE_BYTES).await;
-}
-
-async fn save_beside_a_paused_deferred_open(injector: Arc<Injector>, initial_size: u64) {
     use NameChange::*;
     let (cluster, world) = (&injector.cluster, &injector.cluster.world);
     let [reader, writer, other] = world.take_items(cluster.list_nodes(&[NodeKind::Client]));
@@ -234,11 +225,6 @@ async fn save_beside_a_paused_deferred_open(injector: Arc<Injector>, initial_siz
             let fillers = (0..filler_count).map(|index| format!("/source-{round}/{index}"));
             for path in fillers.chain([format!("/source-{round}/file"), format!("/target-{round}/other")]) {
                 client.open_path(&path, OpenOptions::CREATE).await?.close().await?;
-            }
-            if initial_size > 0 {
-                let file = client.open_path(&format!("/source-{round}/file"), OpenOptions::WRITE).await?;
-                file.set_size(initial_size).await?;
-                file.close().await?;
             }
             Ok([source.inode_id, target.inode_id])
         })
@@ -274,12 +260,12 @@ async fn save_beside_a_paused_deferred_open(injector: Arc<Injector>, initial_siz
                     true => client.open_path(&format!("/target-{round}/file"), OpenOptions::CREATE).await?,
                     false => client.open_inode(file_id, OpenOptions::WRITE).await?,
                 };
-                file.set_size(initial_size + 1).await?;
+                file.set_size(1).await?;
                 file.close().await
             })
             .await;
             let size = cache.update_file(file_id, |cached| cached.size);
-            assert_eq!(size, initial_size + 1, "stale size after {change:?}, with {filler_count} further entries");
+            assert_eq!(size, 1, "stale size after {change:?}, with {filler_count} further entries");
         };
         join(injector.pause_node(&reader, PAUSE_TIME), save_during_pause).await;
     }

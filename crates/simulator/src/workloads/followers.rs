@@ -59,17 +59,6 @@ impl FollowerWorkload {
         Some(())
     }
 
-    async fn reopen_file(&self, client: &Client) -> Option<()> {
-        let (cluster, tracked_file) = (&*self.cluster, self.select_file(false));
-        for _ in 0..12 {
-            let handle = Handle::open_by_inode(cluster, client, &tracked_file).await?;
-            handle.read(handle.draw_cells()).await;
-            handle.close().await;
-            sleep(cluster.world.draw_duration(20)).await;
-        }
-        Some(())
-    }
-
     async fn follow_file(&self, client: &Client) -> Option<()> {
         let (cluster, world, tracked_file) = (&*self.cluster, &self.cluster.world, self.select_file(false));
         let handle = Handle::open(cluster, client, &tracked_file, world.draw_bool(0.1), 0.0).await?;
@@ -91,7 +80,6 @@ impl Workload for FollowerWorkload {
         Box::pin(async move {
             match self.writer_mutex.try_lock().ok().filter(|_| self.cluster.world.draw_bool(0.3)) {
                 Some(_writer_guard) => self.write_runs(&client).await,
-                None if self.cluster.world.draw_bool(0.3) => self.reopen_file(&client).await,
                 None => self.follow_file(&client).await,
             };
         })

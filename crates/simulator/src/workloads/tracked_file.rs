@@ -123,18 +123,6 @@ impl<'a> Handle<'a> {
         Some(Self { cluster, tracked_file, file, cell_count, unsaved_ids })
     }
 
-    /// Opens a file of the root directory for reading as a mount does, which can omit the handle.
-    pub async fn open_by_inode(cluster: &'a Cluster, client: &Client, tracked_file: &'a TrackedFile) -> Option<Self> {
-        if !tracked_file.is_created.load(Ordering::Relaxed) {
-            return None;
-        }
-        let (name, cell_count) =
-            (&tracked_file.path.as_bytes()[1..], tracked_file.history.lock().layout.get_cell_count());
-        let attributes = cluster.check_result(client.lookup(epochfs_client::metadata::InodeId::ROOT, name).await)?;
-        let file = cluster.check_result(client.open_inode(attributes.inode_id, OpenOptions::READ).await)?;
-        Some(Self { cluster, tracked_file, file, cell_count, unsaved_ids: Vec::new() })
-    }
-
     pub fn draw_cells(&self) -> Range<usize> {
         let world = &self.cluster.world;
         let start = if world.draw_bool(0.2) { 0 } else { world.draw_value(0..self.cell_count) };
