@@ -23,7 +23,16 @@ The servers now send 1.55 bytes per byte in the first pass, which are the fields
 
 ## Blocks that ranks share
 
-A holder reads and sends whole blocks, so two ranks whose slabs meet inside a block each paid for it. For coded data, the cache now keeps whole
-blocks. Ranks on different clients still each read the block; avoiding that would need smaller checksummed units on the disks.
+A holder reads and sends whole blocks, so two ranks whose slabs meet inside a block each paid for it. For coded data, the cache now fetches and keeps whole
+blocks of the file. A slab's extent can start at any offset, so that costs a little where the neighbour is on another client.
+
+| Restart of 16 ranks on 4 mounts and limited disks: bytes sent per byte, one run | Before | Whole blocks (chosen) | Only after two strided readers have touched |
+|---|---|---|---|
+| Slabs, neighbours on the same mount | 1.16 | 1.06 | 1.16 |
+| Slabs, neighbours on other mounts | 1.15 | 1.20 | 1.13 |
+| Interleaved records, neighbours on the same mount | 1.70 | 1.80 | Not measured |
+
+The first row now runs at 84% of a file per rank instead of 74%, and the second at 73% instead of 75%. The last column is part of the reverted commit of the
+[cached reads](cached-reads.md). It gains nothing in the first row, probably because it widens only prefetched records; applying its test to every request was not tried.
 
 **Tests.** The scenario `readers_beside_writers` fails without `CachedVersion`.

@@ -32,6 +32,7 @@ Both runs fit into one turn. A longer writer spends 75 ms of every 375 ms unbuff
 | A save beside a dead or paused reader | That kernel ends `sendfile` and io_uring reads at its old size. Only a fence on every idle file would prevent that, and `FIONREAD` and `statx` would show the fence |
 | 16 ranks append to one log as fast as on MooseFS | Turns among appenders would do it, but a paused mount would then block the others, which `test_paused_appender_blocks_appends` forbids |
 | Reads beside an unrelated writable mapping | They take about twice as long. The mount must find each call's buffer before it replies |
+| Opens of files of over 64 KiB without commits; cached reads of immutable files | Built and reverted: [announced opens](announced-opens.md), [cached reads](cached-reads.md) |
 | 1,000 clients read one field | A repeated read comes from the server's page cache, but a coded block has one holder. Not measured |
 
 **Tests.** The scenario `readers_beside_writers`. Turns only choose when to demand a lease, so they have no safeguard.
