@@ -103,7 +103,7 @@ The changes were built together. Their request counts separate them, and their t
 | Equal lookups that need a size share a query | Not measured: the benchmark's ranks write after all have opened | It is the leader's mechanism for size queries, now in `runtime` |
 | A message's releases are one change, without a slot | 2.1 to 2.3 changes per file. Applying took 10.2 to 12.1 instead of 14.4 to 14.9 with 200 clients, but more of the smaller entries ran on the first request thread. No gain through mounts | |
 | A prefetch's pages alternate with the client's removals | The easy delete, which now has 0.06 lookups per removal | A page that overlapped a removal got no lease |
-| FUSE threads poll between close removals | Probably the 12% of the hard delete | |
+| With `busy_poll`, FUSE threads poll between close removals as between creates | Not measured | The runs above have the default, which is off. The cause of the hard delete's 12% is unknown |
 | A call's permission checks use the directory attributes that it has fetched | Not measured at scale | They expired after 10 ms. [With 6,000 mounts](time-profile.md), a create sent 5.7 such queries, some under the directory's lock |
 
 ### Wrong guesses
