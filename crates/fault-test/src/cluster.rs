@@ -147,7 +147,7 @@ impl Cluster {
     /// Starts successors of the mount `name` until one has taken over.
     pub fn replace_mount(&mut self, name: &str) -> Result<()> {
         let mut command = Network::create_command(self.get_host(name), &self.binary);
-        command.args(["mount", "--replace", "--foreground", "--max-pause", "3s"]).arg(self.get_directory(name));
+        command.args(["mount", "--replace", "--foreground", "--max-pause", "10s"]).arg(self.get_directory(name));
         command.stderr(File::options().append(true).open(self.directory.join(format!("{name}.log")))?);
         let process = self.nodes.get_mut(name).and_then(|node| node.process.as_mut()).context("it is not running")?;
         let mut successor = Process(command.spawn()?);

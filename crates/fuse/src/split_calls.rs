@@ -203,7 +203,7 @@ impl SplitCalls {
         self.end_call_if(|call| call.next_position.handle == handle);
     }
 
-    fn end_call_if(&self, has_ended: impl FnOnce(&UnfinishedCall) -> bool) {
+    pub fn end_call_if(&self, has_ended: impl FnOnce(&UnfinishedCall) -> bool) {
         let entry = self.entry.lock().take_if(|entry| has_ended(&entry.call));
         drop(entry);
     }

@@ -9,10 +9,10 @@ import random
 import struct
 import time
 
-from harness.cluster import get_mount_path, get_mount_point, get_pid, show_epochfs
-from harness.environment import MIB, log_message
+from harness.cluster import get_mount_path, get_mount_point, get_pid
+from harness.environment import BINARY, MIB, log_message
 from harness.files import read_file, try_lock, write_file
-from harness.processes import poll_until
+from harness.processes import poll_until, run_program
 
 CONTEXT = multiprocessing.get_context("fork")
 # It is longer than a request, and ends inside a block.
@@ -20,10 +20,12 @@ LONG_CALL_BYTES = 5 * MIB + 12345
 RECORD = struct.Struct("<QQ")
 
 
-def replace_mount(mount_point):
+def replace_mount(mount_point, prefix=()):
     """An overloaded machine can miss any pause, so it repeats the command after that refusal."""
     for _ in range(5):
-        result = show_epochfs("mount", "--replace", "--max-pause", "10s", mount_point, timeout=400)
+        command = [*prefix, BINARY, "mount", "--replace", "--max-pause", "10s", mount_point]
+        result = run_program(*command, check=False, timeout=400)
+        log_message("replacement:", result.returncode, result.stderr)
         if "did not take over within" not in result.stderr and "another replacement" not in result.stderr:
             break
     assert result.returncode == 0, result.stderr

@@ -11,11 +11,20 @@ from pathlib import Path
 
 import pytest
 from harness import replacement
-from harness.cluster import get_mount_path, get_mount_point, get_pid, list_session_ids, start_cluster
+from harness.cluster import (
+    get_mount_path,
+    get_mount_point,
+    get_pid,
+    list_session_ids,
+    spawned_processes,
+    start_cluster,
+    stop_nodes,
+)
 from harness.environment import BINARY, MIB, STATE_DIRECTORY, SetupError
 from harness.files import read_file, write_file
+from harness.operations import mount_outside_pid_namespace
 from harness.processes import Call, call_with_timeout, is_running, is_stopped, poll_until, run_program, wait_until
-from harness.replacement import Workload, replace_first_mount
+from harness.replacement import Workload, replace_first_mount, replace_mount
 
 # The successor's log lines before its commit.
 STEPS = ["introducing the new session", "is_final=false", "is_final=true", "copied the mount's locks", "committing"]
@@ -33,6 +42,21 @@ def test_replacements_under_load():
     assert len(list_session_ids("mount-0")) == 1
     opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
     assert b"epochfs_client_epoch" in opener.open(f"http://{metrics_address}/metrics", timeout=60).read()
+
+
+def test_replacements_beside_uninspected_callers():
+    start_cluster("--servers", "4", "--mounts", "2")
+    stop_nodes(["mount-0"], signal.SIGTERM)
+    os.rmdir(get_mount_point(0))
+    # The shell is process 1, and outlives the mount.
+    wrapper = ["sh", "-c", '"$@"; sleep infinity', "sh"]
+    mount_point = mount_outside_pid_namespace("mount-0", wrapper, ["--max-pages", "256", "--no-loop-device"])
+    prefix = ["nsenter", f"--pid=/proc/{spawned_processes['mount-0'].pid}/ns/pid_for_children"]
+    workload = Workload()
+    for _ in range(3):
+        replace_mount(mount_point, prefix)
+        workload.check_progress()
+    workload.stop_and_verify()
 
 
 def run_until_step(text, signal_number):
@@ -112,7 +136,7 @@ def test_idle_descriptors_keep_their_state():
     assert lock_call.wait_for_end(60) and not lock_call.error, lock_call.describe_outcome()
 
     # The successor's page guard drops the pages, and aborts the connection.
-    os.kill(get_pid("mount-0"), signal.SIGKILL)
+    stop_nodes(["mount-0"])
     assert call_with_timeout(lambda: os.pread(unlinked, 1, 0), 60).errno in (errno.ENOTCONN, errno.ECONNABORTED)
 
     def has_no_pages():

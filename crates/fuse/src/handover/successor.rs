@@ -86,6 +86,7 @@ impl Predecessor {
         require(offer.namespace_ids == read_namespace_ids(), || {
             "it runs in another mount, PID or user namespace. Enter those with `nsenter`".to_owned()
         })?;
+        require(offer.process_id != 1, || "it is process 1, whose exit would end its successor too".to_owned())?;
         require(offer.mount_point == mount_point, || format!("its mount point is {}", offer.mount_point.display()))?;
         require(fs::metadata("/proc/self/exe")?.dev() != fs::metadata(mount_point)?.dev(), || {
             "this executable is in the mount that it would serve. Copy it to a local disk".to_owned()
