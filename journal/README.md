@@ -55,6 +55,7 @@ describes the present, and [known issues](../docs/known-issues.md) lists the bug
 - [Migration pacing, and the queue of client writes](design/migration-pacing.md)
 - [A model of the kernel for the simulator](design/model-kernel.md)
 - [Commands through a mount](design/mount-commands.md)
+- [Replacing a mount's process](design/mount-replacement.md)
 - [Round trips per system call](design/mount-round-trips.md)
 - [Telling holes from lost data in a restore](design/namespace-restore.md)
 - [Node IDs](design/node-ids.md)
