@@ -66,9 +66,51 @@ The rest of each machine's time was withheld by its host. The drain of the first
 finished, one server machine still received 659 MiB (497 MiB in the replacement), while its host withheld 44% (65%) of its time. Placement gives a slow server the same share as any other.
 In the verifications, and with slabs, the last mounts were on the client machines with the most withheld time, 57 to 70%.
 
+## The second table
+
+Commit `75120c12`, one run, with the same sizes and steps on other machines. It has fewer metadata requests per file, fewer replacements of grantors, a detector that waits longer for
+late heartbeats, and idle ranks without timers. Their gains were not measured apart. **These machines were faster:** their hosts withheld 7 to 12%, and **the limit is 14.4 s**, counted as above.
+Compare the multiples, not the times. [Relief for slow holders](slow-holders.md) moved no fragment, because these checkpoints fit in the buffers.
+
+| | Plain TCP | File per rank | The same, replacing 20 servers | Slabs | The same, replacing 20 servers |
+|---|---|---|---|---|---|
+| **Time; multiple of the limit** | **14.4** | **20.4; 1.4** | **31.0; 2.1** | **32.5; 2.3** | **43.6; 3.0** |
+| The multiple in the first table | | 2.0 | 2.5 | Over 3.8 | 3.2 |
+| Files are open | | 2.6 / 2.8 / 5.4 | 3.7 / 4.6 / 11.5 | 11.1 / 15.7 / 23.2 | 3.6 / 11.4 / 20.2 |
+| Writes have returned | | 3.0 / 3.5 / 7.1 | 3.8 / 4.8 / 11.5 | 21.6 / 25.7 / 30.9 | 36.3 / 39.5 / 43.6 |
+| Data is saved, and files are closed | 8.3 / 12.7 / 14.4 | 15.7 / 19.1 / 20.4 | 15.3 / 23.4 / 31.0 | 24.1 / 28.7 / 32.5 | 37.5 / 40.1 / 43.6 |
+| Long tail | 1.8 | 1.3 | 7.7 | 3.8 | 3.6 |
+| Verification through other machines | | 5.3 / 6.9 / 26.6 | 5.6 / 7.1 / 15.5 | 7.8 / 9.4 / 18.1 | 6.8 / 9.8 / 16.6 |
+| Wrong bytes | | 0 | 0 | 0 | 0 |
+| `open` | | 2.4 s / 2.8 s | 3.4 s / 8.8 s | 10 s / 16 s | 3.5 s / 18 s |
+| `write` | | 72 ms / 0.7 s | 16 ms / 0.2 s | 16 ms / 7.3 s | 39 ms / 21 s |
+| `fsync` and `close` | | 11 s / 17 s | 10 s / 23 s | 4.5 s / 16 s | 1.5 s / 26 s |
+| A put, on its server, at most | | 4 ms / 64 ms | 4 ms / 32 ms | 4 ms / 64 ms | 4 ms / 64 ms |
+| A commit, on its primary, at most | | 16 ms / 4 s | 32 ms / 8 s | 16 ms / 4 s | 64 ms / 8 s |
+| The ranks' waiting, in `open`; `write`; `fsync` | | 16; 2; 82% | 26; 0; 74% | 39; 38; 24% | 13; 70; 17% |
+| Client cores up to 90%: mounts; ranks; tunnel and kernel; idle | 1; 1; 5; 87% | 13; 1; 9; 70% | 9; 1; 7; 77% | 9; 1; 7; 74% | 10; 1; 7; 72% |
+| Server cores up to 90%: servers; tunnel and kernel; idle | 2; 18; 73% | 13; 15; 64% | 10; 14; 70% | 20; 20; 50% | 16; 18; 55% |
+| Disk busy up to 90%: median server machine; busiest | | 14; 88% | 13; 39% | 36; 54% | 28; 51% |
+| TCP retransmissions; timeouts, in thousands | 169; 15 | 1,930; 648 | 1,780; 602 | 781; 263 | 2,570; 1,190 |
+| Epochs | Under 16 | 22 | 51 | 53 | 75 |
+| Writes that fell back to three copies | | 2% of the bytes | 5% | 13% | 21% |
+
+The first drain ended 48 s after its start. With 32 ranks per mount, 116,000 of the 192,000 files existed after 50 s, at 6.9 requests each; that checkpoint was stopped.
+The last writers again waited for server machines with 48 to 56% of their time withheld, and the last readers were on such client machines.
+After the last checkpoint, `status` reported missing fragments. I did not find out why; its verification passed.
+
+### What stands in the way of twice the limit
+
+| Obstacle | Measurement |
+|---|---|
+| The leader's messages. At 128 ranks per mount, this is by far the largest | 2,300 files per second, so 768,000 files would take 330 s on this network. 12,000 opens of one file take up to 23 s |
+| Packet loss, which mounts take for failed links, and which adds to the load | 44,000 to 115,000 `report_links` per checkpoint: as many as the leader's `mutate` requests, or more. 23,000 to 101,000 relayed requests, and 4 to 12% of the bytes sent again |
+| Epochs in a checkpoint | 22 to 75 of them refuse 255,000 to 458,000 requests. With slabs, 13 to 21% of the bytes then become three copies, and the slowest 1% of the writes take 7 to 21 s |
+| A slow server machine | In the replacement, one received 741 MiB after 90% of the mounts had finished. A put moves to a spare only after twice the time of its write's other puts |
+
 ## Growth from 12 to 48 servers
 
-The same commit, with each server on its own machine of 2 vCPUs, and one client machine of 4 vCPUs with 20 mounts for each server. A mount has 2 ranks and
+The first table's commit, with each server on its own machine of 2 vCPUs, and one client machine of 4 vCPUs with 20 mounts for each server. A mount has 2 ranks and
 writes 32 MiB. Cells are the seconds until the last mount had finished, one for each run. No verified byte was wrong.
 
 | | 12 servers, 240 mounts | 48 servers, 960 mounts | Growth, of the linear one |
@@ -100,7 +142,7 @@ spread of the quiet runs. Slabs take 1.4 to 1.9 times as long as files: they nee
 ## 1,000 servers
 
 The question was how long the sessions take to connect to 1,000 servers, and how long an epoch stalls writes there. The leader's 20,000 descriptors allowed 15,000 mounts.
-They ran on 50 machines, and the servers on 32, with 8 vCPUs each. This is one run, of the same commit.
+They ran on 50 machines, and the servers on 32, with 8 vCPUs each. This is one run, of the first table's commit.
 
 | | Result | Goal |
 |---|---|---|
