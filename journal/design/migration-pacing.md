@@ -159,4 +159,8 @@ The audit of the other waits found three more ways to make no progress. They wer
 | A backfill's round | A new epoch discarded fetched batches, so epochs that are more frequent than a slow source's replies stopped the copy |
 | Conversions behind backfill | A backfill without space counted as waiting for clients for as long as they wrote, and kept the conversions that free space from starting |
 
+The drain of the first paragraph then passed twice with the limit of 20 s, once in 142 s on a very busy machine. Its time now follows the
+clients' rate. Five such clusters that were starved of processor time, and whose disk stalled, had clients at 11 MiB/s or less instead of 160. The three
+that were sampled migrated 0.5 to 1 MiB/s, and would have needed 15 to 20 minutes. A larger share would shorten that at the clients' expense; it was not tried.
+
 Compaction and the evacuation of a disk already wait for at most 0.5 s per batch.

@@ -64,3 +64,4 @@ conversions, and each fetch that waited at a holder, had its own timer of 25 ms.
 
 On 12 servers without limits, a drain took 3.9 s instead of 1.8 s. Its conversions waited for the backfill of all servers, although that
 had only descriptors to copy, and ended only with its reports to the map service. A backfill without payload bytes now delays nothing.
+That cause was found by reading. None of these three changes has been measured yet, and that the map file caused the two slow runs is an inference.
