@@ -1,4 +1,9 @@
-// Strings from the cluster enter the document only as text nodes, never as markup.
+// The cluster's health, servers, disks and load.
+
+import {
+  MARGIN, createElement, createGrid, createMeter, createRow, describeError, fetchDocument, formatBytes,
+  formatDuration, formatTime, getElement, setChildren,
+} from "./elements.js";
 
 /**
  * The parts of overview.json that the page shows.
@@ -18,14 +23,11 @@
  * @typedef {{health: keyof typeof HEALTH_MEANINGS, epoch: number, capacity: {available_bytes: number, total_bytes: number},
  *   client_count: number?, load: Record<string, Load[]>, migration: Migration, coding: Coding,
  *   diagnoses: Diagnosis[], servers: Server[]}} Status
- * @typedef {Node | string} Content
  */
 
 const REFRESH_MILLISECONDS = 1000;
 const DISK_REFRESH_MILLISECONDS = 10000;
 const MAX_DISK_ROW_COUNT = 100;
-// Exceeds the 8 s after which the server reports that a service does not answer.
-const REQUEST_TIMEOUT_SECONDS = 9;
 const SERIES = { write: "Client writes", read: "Client reads", migration: "Migration" };
 const SERIES_KEYS = /** @type {SeriesKey[]} */ (Object.keys(SERIES));
 const HEALTH_MEANINGS = {
@@ -46,8 +48,6 @@ SERVER_COLUMNS.set("Name", (server) => server.name)
   .set("Stored", (server) => server.stored_bytes)
   .set("Fragments", (server) => server.coding.fragment_bytes)
   .set("Fill", getFill);
-const MARGIN = { left: 84, right: 8, top: 12, bottom: 24 };
-const GRID_STEP_COUNT = 4;
 
 // The table's `filter`, `sort` and `order` are in the URL's fragment, so that a reload or a link keeps them.
 const tableSettings = new URLSearchParams(location.hash.slice(1));
@@ -55,56 +55,6 @@ const tableSettings = new URLSearchParams(location.hash.slice(1));
 let servers = [];
 /** @type {{disks: Disk[], errors: string[]}} */
 let diskListing = { disks: [], errors: [] };
-
-/** @param {string} id */
-function getElement(id) {
-  return /** @type {HTMLElement} */ (document.getElementById(id));
-}
-
-/** @param {string} tag @param {Record<string, string | number>} attributes @param {Content[]} children */
-function createElement(tag, attributes, ...children) {
-  const isSvg = ["line", "polyline", "text"].includes(tag);
-  const element = isSvg ? document.createElementNS("http://www.w3.org/2000/svg", tag) : document.createElement(tag);
-  Object.entries(attributes).forEach(([name, value]) => element.setAttribute(name, String(value)));
-  element.append(...children);
-  return element;
-}
-
-/** @param {(Content | Content[])[]} cells */
-function createRow(...cells) {
-  return createElement("tr", {}, ...cells.map((cell) => createElement("td", {}, ...[cell].flat())));
-}
-
-/**
- * Leaves unchanged contents in place, so that a selection in them survives the refresh.
- * @param {string} id @param {Content[]} children
- */
-function setChildren(id, ...children) {
-  const element = getElement(id);
-  const updated = /** @type {Element} */ (element.cloneNode());
-  updated.append(...children);
-  if (!updated.isEqualNode(element)) element.replaceChildren(...updated.childNodes);
-}
-
-/** @param {number} bytes */
-function formatBytes(bytes) {
-  const units = ["B", "KiB", "MiB", "GiB", "TiB", "PiB", "EiB"];
-  const exponent = Math.floor(Math.log2(Math.max(bytes, 1)) / 10);
-  return `${Number((bytes / 1024 ** exponent).toFixed(1))} ${units[exponent]}`;
-}
-
-/** @param {number} seconds */
-function formatDuration(seconds) {
-  if (seconds < 120) return `${seconds} s`;
-  return seconds < 7200 ? `${Math.round(seconds / 60)} min` : `${(seconds / 3600).toFixed(1)} h`;
-}
-
-/** @param {number} unixSeconds */
-function formatTime(unixSeconds) {
-  const date = new Date(unixSeconds * 1000);
-  const isToday = date.toDateString() === new Date().toDateString();
-  return isToday ? date.toLocaleTimeString([], { hourCycle: "h23" }) : date.toLocaleString([], { hourCycle: "h23" });
-}
 
 /** @param {Migration} migration */
 function describeMigration(migration) {
@@ -188,12 +138,6 @@ function createServerRow(server) {
   const groups = [...new Set([server.member_group_count, server.target_group_count])].join(" → ");
   const sizes = [server.stored_bytes, server.coding.fragment_bytes].map(formatBytes);
   return createRow(server.name, state, server.failure_domain, groups, ...sizes, createMeter(getFill(server), FILL_MEANING));
-}
-
-/** @param {number} fill @param {string} title */
-function createMeter(fill, title) {
-  const meter = createElement("meter", { value: fill, low: 0.8, high: 0.9, optimum: 0, "aria-label": "Fill", title });
-  return [meter, `${(100 * fill).toFixed(1)}%`];
 }
 
 /** @param {Disk} disk */
@@ -285,35 +229,16 @@ function renderChart(samples) {
   const getX = (time) => MARGIN.left + ((time - samples[0].time) / duration) * (width - MARGIN.left - MARGIN.right);
   /** @param {number} rate */
   const getY = (rate) => height - MARGIN.bottom - (rate / maximum) * (height - MARGIN.top - MARGIN.bottom);
-  const elements = [];
-  for (let step = 0; step <= GRID_STEP_COUNT; step++) {
-    const [rate, time] = [(maximum * step) / GRID_STEP_COUNT, samples[0].time + (duration * step) / GRID_STEP_COUNT];
-    const y = getY(rate);
-    elements.push(createElement("line", { x1: MARGIN.left, x2: width - MARGIN.right, y1: y, y2: y }));
-    elements.push(createElement("text", { x: MARGIN.left - 8, y: y + 4, "text-anchor": "end" }, `${formatBytes(rate)}/s`));
-    if (step % 2 === 0) {
-      const anchor = ["start", "middle", "end"][step / 2];
-      elements.push(createElement("text", { x: getX(time), y: height - 4, "text-anchor": anchor }, formatTime(time)));
-    }
-  }
+  const elements = createGrid(width, maximum, getY, (rate) => `${formatBytes(rate)}/s`);
+  ["start", "middle", "end"].forEach((anchor, index) => {
+    const time = samples[0].time + (duration * index) / 2;
+    elements.push(createElement("text", { x: getX(time), y: height - 4, "text-anchor": anchor }, formatTime(time)));
+  });
   for (const key of SERIES_KEYS) {
     const points = samples.map((sample) => `${getX(sample.time).toFixed(1)},${getY(sample[key]).toFixed(1)}`);
     elements.push(createElement("polyline", { class: key, points: points.join(" ") }));
   }
   setChildren("chart", ...elements);
-}
-
-/** @param {unknown} error */
-function describeError(error) {
-  if (!(error instanceof Error)) return String(error);
-  return error.name === "TimeoutError" ? `no answer within ${REQUEST_TIMEOUT_SECONDS} s` : error.message;
-}
-
-/** @param {string} path */
-async function fetchDocument(path) {
-  const response = await fetch(path, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_SECONDS * 1000) });
-  if (!response.ok) throw new Error(await response.text());
-  return response.json();
 }
 
 async function refreshDisks() {

@@ -53,16 +53,21 @@ struct PageState {
     config_option: ConfigOption,
     overview: CachedDocument,
     disks: CachedDocument,
+    directories: CachedDocument,
 }
 
 /// Serves the page until the future is dropped.
 pub async fn serve_status_page(listener: TcpListener, admin: AdminClient, config_option: ConfigOption) -> Result<()> {
-    let (overview, disks) = Default::default();
-    let state = Arc::new(PageState { admin: admin.with_timeout(REQUEST_TIMEOUT), config_option, overview, disks });
+    let (overview, disks, directories) = Default::default();
+    let state =
+        Arc::new(PageState { admin: admin.with_timeout(REQUEST_TIMEOUT), config_option, overview, disks, directories });
     let router = Router::new()
         .route("/", serve_file("text/html; charset=utf-8", include_str!("../page/index.html")))
         .route("/style.css", serve_file("text/css", include_str!("../page/style.css")))
         .route("/page.js", serve_file("text/javascript", include_str!("../page/page.js")))
+        .route("/elements.js", serve_file("text/javascript", include_str!("../page/elements.js")))
+        .route("/directories.js", serve_file("text/javascript", include_str!("../page/directories.js")))
+        .route("/directories.json", get(get_directories))
         .route("/overview.json", get(get_overview))
         .route("/disks.json", get(get_disks))
         .layer(from_fn_with_state(listener.local_addr()?.ip().is_loopback(), protect_response))
@@ -95,6 +100,11 @@ async fn get_overview(State(state): State<Arc<PageState>>) -> JsonResponse {
 
 async fn get_disks(State(state): State<Arc<PageState>>) -> JsonResponse {
     state.disks.get_or_fetch(DISK_CACHE_DURATION, fetch_disks(&state.admin)).await
+}
+
+async fn get_directories(State(state): State<Arc<PageState>>) -> JsonResponse {
+    let fetch = async { Ok(json!(state.admin.get_directory_overview().await?)) };
+    state.directories.get_or_fetch(CACHE_DURATION, fetch).await
 }
 
 async fn fetch_disks(admin: &AdminClient) -> Result<Value> {
