@@ -41,3 +41,19 @@ because its death would otherwise abort the connection, and it kills the former 
 - With uninspected callers, attempts failed until their timeout exceeded 3 s. Another mount's append made this one run a call barrier, which waited for the
   inode lock of a held write. A held write now counts as having arrived.
 - serde cannot encode a `SystemTime` before 1970, so one old modification time would have ended the running mount.
+
+## Figures
+
+`benchmarks/measure_mount_replacement.py` with a debug build, at a load average of about 700 on 32 cores; three runs each. The longest call is an upper
+bound of the pause. No release build or idle machine has been measured.
+
+| Mount | Longest call |
+|---|---|
+| 128 locked files, one process that writes and reads | 0.18 to 0.76 s |
+| The same with two such processes, on disks of 20 MiB/s | 0.22 to 0.69 s |
+| 1,000 locked files | 0.14 to 0.21 s |
+
+## Open
+
+- `prepare_pause` sends the access times, so later reads are not reported. `try_freeze` should send them beside the last save.
+- No `.schema` file pins the messages yet. Record `Offer`, `Introduction` and `Instruction` when version 4 is released.
