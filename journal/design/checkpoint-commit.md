@@ -44,4 +44,5 @@ Unless a figure is given, they were compared on paper, and only the chosen one w
 - A detached subdirectory still names its former parent. Its sweep would have cancelled the check, or been refused by the seal.
 - A write that failed without a lease was known only to its client. Commits now report it.
 
-An eviction marks each file that the session could write, even if all of its writes were saved. The service cannot tell, and a refusal is the safe side.
+An eviction marks each file that the session has open for writing, even if all of its writes were saved: its ranks may not have finished. My first version marked
+only the files under a lease, which missed a node that crashed before its first write to a shared file.

@@ -11,7 +11,7 @@ use epochfs_protocol::metadata::{
 };
 use epochfs_raft::StateError;
 use epochfs_runtime::{Safeguard, is_safeguard_enabled, record_coverage};
-use epochfs_types::SessionId;
+use epochfs_types::{FeatureVersion, SessionId};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
@@ -75,6 +75,16 @@ impl State {
         if let Some(parent_id) = file.parents.iter_ids().next() {
             last_saves.insert(parent_id, (self.now, session_id));
         }
+    }
+
+    /// Call it for each open file of an evicted session. Even without a lease, a writer may not have finished its part.
+    pub(super) fn mark_interrupted_writer(&mut self, inode_id: InodeId, session_id: SessionId) -> StateResult<()> {
+        if self.get_feature_version() >= FeatureVersion::V4 && self.get_holder(inode_id, session_id)?.has_writer() {
+            let mut file = self.get_inode(inode_id)?;
+            file.set_lost_write(true);
+            self.put_inode(inode_id, &file);
+        }
+        Ok(())
     }
 
     fn put_checkpoint_check(&mut self, root_id: InodeId, check: CheckpointCheck) {

@@ -64,7 +64,7 @@ impl State {
         record_coverage("metadata_writer_evicted");
         let mut inode = self.get_inode(inode_id)?;
         if let Body::Regular(data) = &mut inode.body {
-            (data.is_written, data.has_lost_write) = (true, true);
+            data.is_written = true;
         }
         if self.get_feature_version() >= FeatureVersion::V4 {
             // Clients take data with an unchanged time for current, and the servers may not know the time of a write.

@@ -178,6 +178,7 @@ impl State {
         self.release_retention_leases(session_id)?;
         for inode_id in self.sessions[&session_id].open_files.clone() {
             if let Some(epoch) = eviction_epoch {
+                self.mark_interrupted_writer(inode_id, session_id)?;
                 self.schedule_eviction_repairs(inode_id, session_id, epoch)?;
             }
             self.update_holder(inode_id, session_id, |holder| holder.handles.clear())?;

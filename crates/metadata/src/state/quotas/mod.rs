@@ -133,10 +133,15 @@ impl Quotas {
     }
 
     /// Returns each scope that includes `account`, with its limits.
+    ///
+    /// Other trees can exhaust the limits of an enclosing tree, so those do not apply within a reservation.
     fn iter_scopes(&self, account: QuotaAccount) -> impl Iterator<Item = (Scope, Limits)> {
+        let mut is_reserved = false;
         self.iter_chain(Some(account.quota_id)).flat_map(move |(id, quota)| {
+            let tree_limits = if is_reserved { Limits::default() } else { quota.tree_limits };
+            is_reserved |= quota.reserved_bytes > 0 && self.get_unused_bytes(id, quota.reserved_bytes) > 0;
             let user_limits = quota.user_limits.get(&account.user_id).copied().unwrap_or_default();
-            [((id, None), quota.tree_limits), ((id, Some(account.user_id)), user_limits)]
+            [((id, None), tree_limits), ((id, Some(account.user_id)), user_limits)]
         })
     }
 

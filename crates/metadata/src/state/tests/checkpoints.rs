@@ -133,6 +133,7 @@ fn incomplete_files_are_refused() {
 
     let handle = namespace.open_path("/run/a/inner/file", Access::Truncate).unwrap();
     expect_defect(&mut namespace, CheckpointDefect::OpenForWriting);
+    namespace.mutate(Operation::ReleaseLease { inode_id: handle.inode_id, commit: None }).unwrap();
     namespace.fixture.evict_session(handle.session_id, Epoch(2));
     namespace.session_id = namespace.fixture.open_session();
     expect_defect(&mut namespace, CheckpointDefect::LostWrite);

@@ -170,6 +170,20 @@ fn reservation_covers_its_tree_until_it_is_used() {
 }
 
 #[test]
+fn others_cannot_take_a_reservation_through_an_enclosing_limit() {
+    let mut namespace = Namespace::new(FeatureVersion::LATEST);
+    let [tree_id] = namespace.create_paths(["/tree/"]);
+    namespace.set_quota(InodeId::ROOT, QuotaChanges { files: Some(QuotaLimit::AtMost(2)), ..limit_bytes(100) });
+    namespace.set_quota(tree_id, QuotaChanges { reserved_bytes: Some(50), ..Default::default() });
+    namespace.write_file("/filler", 100);
+    let handle = namespace.open_path("/tree/file", Access::Write).unwrap();
+    assert_eq!(namespace.acquire_credit(handle, 0..50), Ok(50));
+    let commit = namespace.fixture.build_commit(handle, 50);
+    namespace.mutate(Operation::Commit { inode_id: handle.inode_id, commit }).unwrap();
+    assert_eq!(namespace.acquire_credit(handle, 50..51), Err(MetadataError::QuotaExceeded));
+}
+
+#[test]
 fn count_of_a_large_tree_survives_renames_and_a_restore() {
     const FILE_COUNT: u64 = 2500;
     let mut namespace = Namespace::new(FeatureVersion::LATEST);
