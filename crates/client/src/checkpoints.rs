@@ -163,7 +163,7 @@ impl Client {
         }
     }
 
-    /// The commit of [`Self::commit_checkpoint`]. It fails with `EAGAIN` unless [`Self::check_checkpoint`] has passed for
+    /// The commit of [`Self::commit_checkpoint`]. It fails with `EBUSY` unless [`Self::check_checkpoint`] has passed for
     /// `user`, and the tree is unchanged since.
     pub async fn commit_checked_checkpoint(
         &self,

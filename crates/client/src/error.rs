@@ -102,7 +102,9 @@ fn get_metadata_errno(error: &MetadataError) -> i32 {
         MetadataError::ValueTooLarge => libc::E2BIG,
         MetadataError::BadHandle => libc::EBADF,
         MetadataError::TooManyHandles => libc::ENFILE,
-        MetadataError::WouldBlock | MetadataError::CheckCancelled => libc::EAGAIN,
+        MetadataError::WouldBlock => libc::EAGAIN,
+        // The kernel replaces `EAGAIN` of `setxattr`, which carries the commands, with `EOPNOTSUPP`.
+        MetadataError::CheckCancelled => libc::EBUSY,
         MetadataError::Deadlock => libc::EDEADLK,
         MetadataError::TooManyLocks => libc::ENOLCK,
         MetadataError::OpenForWriting => libc::ETXTBSY,

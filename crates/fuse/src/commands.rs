@@ -94,7 +94,7 @@ pub enum Command {
     },
     /// Changes the policy of the directory. Only root may.
     SetPolicy(Policy),
-    /// Commits an entry of the directory as a checkpoint. It fails with `EAGAIN` unless its check has passed, and it is
+    /// Commits an entry of the directory as a checkpoint. It fails with `EBUSY` unless its check has passed, and it is
     /// unchanged since.
     CommitCheckpoint {
         /// The entry.

@@ -1,5 +1,6 @@
 """`checkpoint commit` works for an ordinary user, and never makes a partial checkpoint the latest."""
 
+import errno
 import json
 import os
 
@@ -113,6 +114,15 @@ def test_refused_commit_changes_nothing():
     (directory / "0").write_bytes(CONTENTS)
     assert list_run() == ["a", "empty", "foreign"]
     commit_checkpoint(directory)
+
+
+def test_commit_without_a_passed_check_has_the_errno_that_the_command_repeats():
+    start_run()
+    directory = write_checkpoint("a")
+    command = {"commit_checkpoint": {"name": list(b"a"), "directory_id": directory.stat().st_ino, "keep_count": None}}
+    with pytest.raises(OSError) as failure:
+        os.setxattr(directory.parent, "system.epochfs.command", json.dumps(command).encode())
+    assert (failure.value.errno, list_run()) == (errno.EBUSY, ["a"])
 
 
 def test_file_of_a_killed_mount_is_refused_and_the_commit_survives_the_leader():

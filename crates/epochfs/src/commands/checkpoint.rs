@@ -6,7 +6,7 @@ use std::num::{NonZeroU32, NonZeroU64};
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use epochfs_client::metadata::{CheckpointDefect, CheckpointRefusal, CommittedCheckpoint, WriterReport};
 use epochfs_fuse::commands::{CheckpointCheck, Command, CommandError, Query, send_command, send_query};
 use serde::Serialize;
@@ -155,10 +155,11 @@ pub fn commit_checkpoint(
             parent,
             &Command::CommitCheckpoint { name: name.as_bytes().to_vec(), directory_id, keep_count },
         ) {
-            Err(CommandError::Failed(error)) if error.kind() == ErrorKind::WouldBlock => continue,
+            Err(CommandError::Failed(error)) if error.kind() == ErrorKind::ResourceBusy => continue,
             result => result?,
         }
-        let Ok((_, Some(commit))) = check_tree() else { bail!("it was committed, but has been removed since") };
+        let (_, commit) = check_tree().context("it was committed, but the query of its report has failed")?;
+        let commit = commit.context("it was committed, but has been replaced since")?;
         return Ok(CommitReport::new(path, false, commit));
     }
     Err(convert_refusal(path, CheckpointDefect::Changed.into()))

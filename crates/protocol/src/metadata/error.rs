@@ -88,7 +88,7 @@ pub enum MetadataError {
     /// The file has a handle for writing, or needs a repair after one. `ETXTBSY`.
     #[error("the file is open for writing")]
     OpenForWriting,
-    /// The tree has changed since its check began, or has passed none for this user. `EAGAIN`.
+    /// The tree has changed since its check began, or has passed none for this user. `EBUSY`.
     #[error("the directory was changed after its check")]
     CheckCancelled,
     /// `EDQUOT`.
