@@ -166,7 +166,7 @@ fn copied_lock_lasts_until_both_sessions_have_released_it() {
 
         let [closed, remaining] = [closed_index, 1 - closed_index].map(|index| [first, second][index]);
         let close = CloseSession { session_id: closed.session_id, has_unsaved_writes: false };
-        fixture.state.close_session(&close).unwrap();
+        fixture.apply(Change::CloseSession(close)).unwrap();
         assert_eq!(fixture.state.get_lock_status(inode_id, waiter.session_id, request_id), LockStatus::Queued);
         let late_copy = Operation::CopyLocks { inode_id, source_id: closed.session_id };
         assert_eq!(fixture.mutate(waiter.session_id, late_copy), Err(MetadataError::BadHandle));
