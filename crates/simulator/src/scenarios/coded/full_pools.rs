@@ -197,7 +197,9 @@ pub async fn drain_of_a_pool_that_stays_coded(injector: Arc<Injector>) {
     set_migration_paused(&injector, false).await;
     require_status(cluster, |status| status.servers.len() == 12, "the drain lacks space").await;
     assert_eq!(cluster.world.get_coverage_count("conversion: migrated"), 0, "the drain has converted extents");
-    assert!(cluster.fetch_status().await.coding.permanent_bytes >= archive_count * CHUNK_BYTES);
+    // A new primary learns of the policy at its next poll.
+    let is_coded = |status: &Status| status.coding.permanent_bytes >= archive_count * CHUNK_BYTES;
+    require_status(cluster, is_coded, "the archive has not stayed coded").await;
     require_repair_of_two_servers(cluster, &["/archive"]).await;
 }
 
