@@ -126,6 +126,10 @@ pub async fn checkpoint_in_a_pool_of_uneven_copies(injector: Arc<Injector>) {
     let cluster = &injector.cluster;
     set_coding_enabled(&injector, false).await;
     let initial_coding = cluster.fetch_status().await.coding;
+    // The checks for a spurious `ENOSPC` trust the reported reserve: two servers, and 2% of each.
+    let server_bytes = cluster.settings.store.capacity_bytes.expect("the settings limit the capacity");
+    let max_bytes = 2 * server_bytes + cluster.settings.server_count as u64 * server_bytes / 50;
+    assert!(initial_coding.repair_reserve_bytes <= max_bytes, "the reserve exceeds {max_bytes}: {initial_coding:?}");
     save_file(cluster, "/archive", count_available_chunks(cluster, 90).await).await;
     set_coding_enabled(&injector, true).await;
     // The client learns from its first write that coding is on.
