@@ -37,7 +37,6 @@ impl MountState {
 
     /// Does most of a pause's work while calls continue. Until the buffer is small, each write waits for up to `max_delay`.
     pub(super) async fn prepare_pause(&self, _: &GateGuard<'_>, max_delay: Duration) {
-        self.client.send_accesses().await;
         self.release_page_leases().await;
         loop {
             self.gate.start_round(GateMode::HoldingWrites);
@@ -87,7 +86,8 @@ impl MountState {
             return Err(obstacle.clone());
         }
         *obstacle = "the buffered writes are not saved yet".to_owned();
-        self.save_open_files().await;
+        // A purge relies on the access times.
+        futures::join!(self.save_open_files(), self.client.send_accesses());
         *obstacle = RUNNING_CALL.to_owned();
         join_all(self.files.list_files().iter().map(|file| file.get_file().wait_for_lock_changes())).await;
         if !self.gate.try_freeze(idle_mark) {
