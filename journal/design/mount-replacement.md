@@ -55,5 +55,4 @@ bound of the pause. No release build or idle machine has been measured.
 
 ## Open
 
-- `prepare_pause` sends the access times, so later reads are not reported. `try_freeze` should send them beside the last save.
 - No `.schema` file pins the messages yet. Record `Offer`, `Introduction` and `Instruction` when version 4 is released.

@@ -37,6 +37,7 @@ impl MountState {
 
     /// Does most of a pause's work while calls continue. Until the buffer is small, each write waits for up to `max_delay`.
     pub(super) async fn prepare_pause(&self, _: &GateGuard<'_>, max_delay: Duration) {
+        self.client.send_accesses().await;
         self.release_page_leases().await;
         loop {
             self.gate.start_round(GateMode::HoldingWrites);
