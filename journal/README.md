@@ -1,7 +1,7 @@
 # Journal
 
 Each entry describes the code at the time of its writing, with the attempts that failed. The [manual](../README.md#documentation)
-describes the present, and [known issues](../docs/known-issues.md) lists the bugs that are still open.
+describes the present, and [known issues](../docs/users/known-issues.md) lists the bugs that are still open.
 
 ## Design decisions
 

@@ -16,7 +16,7 @@ such save until the upgrade is finished. I did not measure it.
 
 **Symptom.** After the `[cluster]` table of all files was updated, `init` refused the replaced member's file.
 
-**Cause.** The procedure in [operations.md](../../docs/operations.md) omitted the deletion of that file.
+**Cause.** The procedure in [operations.md](../../docs/operators/operations.md) omitted the deletion of that file.
 
 **Fix.** It has that step. The code is unchanged, so there is no cost.
 

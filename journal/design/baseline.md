@@ -1,7 +1,7 @@
 # The baseline, and the targets against it
 
 The tag `baseline` is commit `122a1c8`, the first that ran the main job. It already had pooled huge-page buffers and raw
-payloads beside TLS. All figures are from a quiet 32-vCPU machine; `docs/performance.md` has the method and the ranges.
+payloads beside TLS. All figures are from a quiet 32-vCPU machine; `docs/users/performance.md` has the method and the ranges.
 
 | MiB/s unless stated | Baseline, tmpfs | `6d795e8`, tmpfs | Baseline, disk | `5b57ab8`, disk |
 |---|---|---|---|---|

@@ -30,4 +30,4 @@ the whole test has 3N: up to N for the listing, and 2N for the removals.
 
 **Cost.** Removing 400 files took 807 metadata requests instead of fewer than 400 with the listing: a commit, and a read of the
 directory's times, for each. With all fixes of that time, `rm -r` on one machine fell from 4,440 to 512 files per second
-([method](../../docs/performance.md#compared-with-the-previous-release)).
+([method](../../docs/users/performance.md#compared-with-the-previous-release)).

@@ -48,7 +48,7 @@ excluded. The cores were saturated throughout, which can hide a slowdown. The re
 ## Sets of holders
 
 With S rings, a repair reads from up to 9 S servers, and S times as many triples share an extent. Eight rings keep those triples within twice the
-number that the groups have anyway; [coded-writes.md](../../docs/coded-writes.md#placement) has the figures. A ring for each stripe was rejected,
+number that the groups have anyway; [coded-writes.md](../../docs/developers/coded-writes.md#placement) has the figures. A ring for each stripe was rejected,
 because consecutive stripes would no longer be spread evenly. A ring for each file would leave one shared file with nine partners.
 
 ## Wrong guesses

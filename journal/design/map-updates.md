@@ -23,5 +23,5 @@ the last. That also removed the size limits of restores, session lists and progr
 
 ## Cost
 
-The leader copies and compares the state once more for each commit. [docs/scale.md](../../docs/scale.md) has the time of a
+The leader copies and compares the state once more for each commit. [docs/operators/scale.md](../../docs/operators/scale.md) has the time of a
 change with 1,000 servers; it was 33 to 56 ms before.

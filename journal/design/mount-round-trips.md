@@ -175,7 +175,7 @@ kept 4,500 to 5,400: a chain of many threads suffers from each stolen core.
 ### The result
 
 The final design on that machine with Linux 7.3, in three alternating runs of the `metadata` scenario. The first run of the
-first row overlapped other work. [performance.md](../../docs/performance.md) has the machine with Linux 6.18.
+first row overlapped other work. [performance.md](../../docs/users/performance.md) has the machine with Linux 6.18.
 
 | Version | Creates in the root | Two directories down | The same without `O_EXCL` | Untar |
 |---|---|---|---|---|

@@ -9,7 +9,7 @@ the fallback to three copies, and the search for another source of the map. Each
 ## Design
 
 Only the server knows why a request waits, so it says so, in the body of its keepalive frames. The previous release ignores that body.
-[The transport page](../../docs/transport.md#overload) has the rules.
+[The transport page](../../docs/developers/transport.md#overload) has the rules.
 
 - A report counts the requests that the server has read. One that is stuck in the network thus confirms nothing, and the
   detection of collapsed connections and failed links keeps its timing.

@@ -37,7 +37,7 @@ cluster, and adds to the row above. Repeated runs of one configuration differ by
 
 The checkpoint beside the reads ran at 2,515 to 2,663 MiB/s in all rows.
 
-- **Confirmation.** It was four of a read's six messages. [protocol.md](../../docs/protocol.md#reads) has the conditions. Two
+- **Confirmation.** It was four of a read's six messages. [protocol.md](../../docs/developers/protocol.md#reads) has the conditions. Two
   were not in my first sketch: the metadata service truncates without recording an epoch, so the read names the file's
   generation; and the recovery of an evicted writer's size saves writes, so it now records its epoch. Without the lease's
   epoch, 2 of the simulator's first 39 seeds read stale data.

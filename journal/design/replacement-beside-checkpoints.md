@@ -30,7 +30,7 @@ client now steps through the candidates by the golden ratio.
 
 ## Figures
 
-The figures of an idle machine are in [scale](../../docs/scale.md#replacing-20-of-300-servers). These are from
+The figures of an idle machine are in [scale](../../docs/operators/scale.md#replacing-20-of-300-servers). These are from
 `benchmarks/measure_replacement.py`, one run each, on a 32-core machine with a load of 200 to 400 from other work. Quiet checkpoints
 varied by up to 20% there. The builds also differ in other changes, and no change was measured by itself. No byte was wrong.
 

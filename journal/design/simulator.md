@@ -100,7 +100,7 @@ At 23bae0f, 6 of 116,864 seeds failed. After their fixes, none of 118,144 did at
 
 | Scenario and seed | Failure | State |
 |---|---|---|
-| `random_faults` 16313 | After all members of a group lost a shared write, a client keeps the size that it saw, even after its own truncation, and reads zeros | Fixed for the client's own truncation, and the seed passes. [guarantees.md](../../docs/guarantees.md#2-reads-are-current-and-blocks-do-not-mix) states what remains |
+| `random_faults` 16313 | After all members of a group lost a shared write, a client keeps the size that it saw, even after its own truncation, and reads zeros | Fixed for the client's own truncation, and the seed passes. [guarantees.md](../../docs/users/guarantees.md#2-reads-are-current-and-blocks-do-not-mix) states what remains |
 | `overwrites_in_a_small_pool` 781 | A size misses a write that has returned | Fixed. `size_during_a_lease_handover` fails without the fix |
 | `overwrites_in_a_small_pool` 534 and 937, `random_faults` 59808 | Compaction stalls on a full server whose segments are an eighth of its capacity | Fixed. Seeds 0 to 959 of that scenario pass with the fix |
 | `full_pool` 264 | A server keeps a deleted file until its next scan for orphans, and the check did not wait for that | The check waits, and the seed passes |

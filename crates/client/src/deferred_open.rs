@@ -1,4 +1,4 @@
-//! A read-only open of a small file that returns without a request. See `docs/metadata.md`.
+//! A read-only open of a small file that returns without a request. See `docs/developers/metadata.md`.
 //!
 //! The directory's read lease keeps the file unchanged, and its retention lease keeps it from being deleted. The file
 //! gets a handle if it stays open, or if a call needs one.

@@ -3,7 +3,7 @@
 //! [`StorageClient`] caches the routing map and sends the requests that need no request ID. [`Writer`] adds the ordered,
 //! exactly-once writes of one session. Every request is retried until it succeeds or fails permanently, so a caller
 //! that needs a deadline applies its own. Requests to a server that only this client cannot reach go through another one.
-//! Large writes are coded, and reads decode them; `docs/coded-writes.md` has the rules.
+//! Large writes are coded, and reads decode them; `docs/developers/coded-writes.md` has the rules.
 //!
 //! Invariant: the epoch of the cached map never decreases.
 

@@ -1,4 +1,5 @@
-//! Passes a running mount from its process, the *predecessor*, to a *successor*. See `docs/mount-replacement.md`.
+//! Passes a running mount from its process, the *predecessor*, to a *successor*. See
+//! `docs/operators/mount-replacement.md`.
 //!
 //! The successor is an ordinary client with its own session, and opens the same files. Only the kernel's state is sent.
 //!

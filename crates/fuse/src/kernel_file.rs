@@ -1,4 +1,4 @@
-//! Drives the state machine of one regular file's kernel inode. See `docs/kernel-cache.md`.
+//! Drives the state machine of one regular file's kernel inode. See `docs/developers/kernel-cache.md`.
 
 mod calls;
 mod direct_raise;

@@ -1,4 +1,4 @@
-//! The settings of coded writes, and the selection of their holders. `docs/coded-writes.md` has the formula.
+//! The settings of coded writes, and the selection of their holders. `docs/developers/coded-writes.md` has the formula.
 
 mod replacement;
 
@@ -316,7 +316,7 @@ mod tests {
         }
     }
 
-    /// The figures of `docs/coded-writes.md`.
+    /// The figures of `docs/developers/coded-writes.md`.
     #[test]
     fn each_server_has_many_partners_and_few_triples_share_an_extent() {
         for domain_count in [10, 30, 300] {

@@ -1,4 +1,5 @@
-//! An executable model of one placement group's replication protocol. `docs/model.md` gives its bounds and results.
+//! An executable model of one placement group's replication protocol. `docs/developers/model.md` gives its bounds and
+//! results.
 //!
 //! The model shares no code with the servers. Each [`Action`] is one atomic step of a client, a server or the map
 //! service. A random walk checks the [`Violation`]s after every step, and can leave out any one [`Rule`].

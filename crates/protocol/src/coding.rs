@@ -1,4 +1,4 @@
-//! Requests about coded extents and their fragments. `docs/coded-writes.md` has the rules.
+//! Requests about coded extents and their fragments. `docs/developers/coded-writes.md` has the rules.
 
 use std::ops::Range;
 use std::sync::Arc;

@@ -1,4 +1,5 @@
-//! A primary's decisions about the coded extents of its group. `docs/coded-writes.md` has the safety argument.
+//! A primary's decisions about the coded extents of its group. `docs/developers/coded-writes.md` has the safety
+//! argument.
 //!
 //! This file decides which descriptors are *live*, and when a primary is *ready*, which means that it has all of them.
 

@@ -2,7 +2,7 @@
 //!
 //! A [`Replica`] is one server's view of one group. Its methods decide, and return an [`Update`]; the caller logs the
 //! update together with the extents that it concerns, and applies it with [`Replica::apply_update`]. Replaying the log
-//! applies the same updates. `docs/protocol.md` has the safety argument.
+//! applies the same updates. `docs/developers/protocol.md` has the safety argument.
 //!
 //! Invariant: this crate uses no clock, random source or I/O.
 

@@ -1,7 +1,8 @@
 //! A model of what Linux keeps of one FUSE file with `FOPEN_DIRECT_IO`: its pages, its size and its locks.
 //!
 //! Each client runs the production state machine of `epochfs-kernel-cache` between this model and the client library.
-//! Every thread can pause between any two steps, also between a reply and its adoption. `docs/simulator.md` lists the rules.
+//! Every thread can pause between any two steps, also between a reply and its adoption. `docs/developers/simulator.md`
+//! lists the rules.
 
 mod driver;
 pub mod history;

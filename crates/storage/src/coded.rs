@@ -1,4 +1,4 @@
-//! The life of a coded extent after its commit. `docs/coded-writes.md` has the rules.
+//! The life of a coded extent after its commit. `docs/developers/coded-writes.md` has the rules.
 //!
 //! | Role | Modules |
 //! |---|---|

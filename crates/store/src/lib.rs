@@ -1,4 +1,4 @@
-//! The log-structured, checksummed extent store of one storage server. `docs/store.md` describes the format.
+//! The log-structured, checksummed extent store of one storage server. `docs/developers/store.md` describes the format.
 //!
 //! Payloads are appended to *segments*, which hold nothing else. Every change of the index is a record in the
 //! *journal*, and a *snapshot* of the index replaces the journal's older part.

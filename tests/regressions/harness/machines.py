@@ -55,7 +55,7 @@ def list_standby_servers():
 
 
 def deploy_cluster():
-    """Follows docs/deployment.md, and saves the file `saved` through mount-0."""
+    """Follows docs/operators/deployment.md, and saves the file `saved` through mount-0."""
     create_machines(SERVER_COUNT + 3)
     hosts = ",".join(f"s{index}" for index in range(SERVER_COUNT))
     run_epochfs(

@@ -50,7 +50,7 @@ def restore_beside_down_server(backup_path, server_name):
 
 
 def replace_member(service, name, index):
-    """Follows "Replace a member of a service" in docs/operations.md, and updates [cluster] in every file."""
+    """Follows "Replace a member of a service" in docs/operators/operations.md, and updates [cluster] in every file."""
     new_name, address = f"new-{service}-{index}", f"127.0.0.1:{(7100 if service == 'map' else 7200) + index}"
     run_epochfs(
         "init",

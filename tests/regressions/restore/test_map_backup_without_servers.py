@@ -1,6 +1,6 @@
 """`restore map` of a backup that lists no server ends every storage server and discards the group table.
 
-The periodic `backup map` runs once while the map service is empty, between the two steps of docs/recovery.md, and
+The periodic `backup map` runs once while the map service is empty, between the two steps of docs/operators/recovery.md, and
 replaces the backup. With VARIANT=early, the backup instead dates from before the first storage server has
 registered. With CONTROL=1, the backup dates from after the servers were added.
 """
@@ -34,7 +34,7 @@ def test_map_backup_without_servers():
     mount, backup_path = get_mount_point(0), f"{STATE_DIRECTORY}/backup"
     is_early = os.environ.get("VARIANT") == "early" and not IS_CONTROL
     if is_early:
-        # Repeats the first start in the order of docs/deployment.md, with a backup before the storage servers start.
+        # Repeats the first start in the order of docs/operators/deployment.md, with a backup before the storage servers start.
         server_names, member_names = list_names("storage"), list_names("map") + list_names("metadata")
         run_epochfs("local", "down", CLUSTER_DIRECTORY)
         empty_directories(server_names + member_names)

@@ -38,4 +38,4 @@ def test_map_restore_blocks_discard():
     is_healthy = poll_until(lambda: get_health() == "ok", 60, 1)
     show_epochfs("discard-lost-data")
     show_epochfs("status")
-    assert is_healthy, "the health is not `ok` 60 s after the last step of docs/recovery.md"
+    assert is_healthy, "the health is not `ok` 60 s after the last step of docs/operators/recovery.md"

@@ -1,7 +1,7 @@
 """`restore namespace` before `restore map` leaves out every file, and makes the servers delete all contents.
 
 The machines that run both services lose their disks, while all storage servers keep running. The operator starts
-the empty members, and follows docs/recovery.md in its order: the namespace, then the map. With CONTROL=1, the map
+the empty members, and follows docs/operators/recovery.md in its order: the namespace, then the map. With CONTROL=1, the map
 is restored first.
 """
 

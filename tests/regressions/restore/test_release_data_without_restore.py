@@ -1,7 +1,7 @@
 """`restore release-data` succeeds on a metadata service that has restored nothing, and deletes the contents of all
 files.
 
-The operator runs the two commands of docs/recovery.md in order, and the first one fails because the backup is not
+The operator runs the two commands of docs/operators/recovery.md in order, and the first one fails because the backup is not
 yet reachable. With CONTROL=1, `restore release-data` runs only after the successful restore.
 """
 

@@ -1,6 +1,6 @@
-"""After `member add --replace`, the restore procedures of docs/recovery.md never get a leader.
+"""After `member add --replace`, the restore procedures of docs/operators/recovery.md never get a leader.
 
-The cluster is deployed with `epochfs init`. One member is replaced as docs/operations.md says, and every file
+The cluster is deployed with `epochfs init`. One member is replaced as docs/operators/operations.md says, and every file
 gets the line that `member add` prints. Then all members are stopped, emptied and started, and the backup is
 restored. With CONTROL=1, no member is replaced.
 

@@ -1,4 +1,4 @@
-"""Starts a new cluster whose storage servers are not in service yet, as between two steps of docs/deployment.md.
+"""Starts a new cluster whose storage servers are not in service yet, as between two steps of docs/operators/deployment.md.
 
 No link fails, so the metadata leader must not change. CONTROL=1 runs `server add` first.
 """

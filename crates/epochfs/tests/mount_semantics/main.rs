@@ -1,4 +1,4 @@
-//! The semantics of system calls across mounts, as `docs/semantics.md` states them.
+//! The semantics of system calls across mounts, as `docs/users/semantics.md` states them.
 
 mod asynchronous_io;
 mod atomicity;

@@ -1,7 +1,8 @@
 //! What a successor must know about the kernel. Each pattern names all fields, so that a new one needs a decision here.
 //!
 //! A field is omitted if it is a cache, or only exists during a request. One that links two requests of a system call
-//! is either sent, or must be empty. Give a new field of a released snapshot `since_vN`, as in `docs/formats.md`.
+//! is either sent, or must be empty. Give a new field of a released snapshot `since_vN`, as in
+//! `docs/developers/formats.md`.
 
 use std::sync::Arc;
 

@@ -26,7 +26,7 @@ pub fn diagnose_awaited_servers(state: &MapState) -> Option<Diagnosis> {
         0 => String::new(),
         count => format!(
             " The command omits {count} groups whose other members are known to have old disks, or copies. If the missing disks \
-             are gone, the section on lost servers in docs/recovery.md applies to those."
+             are gone, the section on lost servers in docs/operators/recovery.md applies to those."
         ),
     };
     let names = join_names(&server_names);

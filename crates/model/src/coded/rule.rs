@@ -1,6 +1,6 @@
 //! The rules that the safety of coded writes depends on.
 
-/// A rule of `docs/coded-writes.md`. Without any one of them, some walk reaches a violation.
+/// A rule of `docs/developers/coded-writes.md`. Without any one of them, some walk reaches a violation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Rule {
     /// A holder syncs a fragment before it returns the receipt.

@@ -1,4 +1,4 @@
-//! Leases on directories. See `docs/metadata.md`.
+//! Leases on directories. See `docs/developers/metadata.md`.
 //!
 //! A *read lease* covers a directory's attributes, its entries, and the attributes of the files that its grants list.
 //! The leader recalls it before it proposes another session's change of any of those. A client uses its read leases

@@ -1,4 +1,4 @@
-//! Measures one store without a network. `docs/store.md` has the results.
+//! Measures one store without a network. `docs/developers/store.md` has the results.
 
 mod workload;
 
