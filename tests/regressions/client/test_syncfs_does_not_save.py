@@ -1,5 +1,6 @@
 """`syncfs` saves buffered writes, for which the mount needs a loop device. CONTROL=1 calls `fsync`."""
 
+import contextlib
 import os
 import signal
 from pathlib import Path
@@ -58,7 +59,9 @@ def test_killed_mount_ends_as_the_last_process_of_its_namespace(kills_helpers_fi
     for process_id in process_ids:
         os.kill(process_id, signal.SIGSTOP)
     for process_id in process_ids:
-        os.kill(process_id, signal.SIGKILL)
+        # The mount's exit can end a helper first.
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(process_id, signal.SIGKILL)
         wait_until(lambda process_id=process_id: not is_running(process_id), 60, f"the exit of {process_id}")
     wait_until(lambda: read_loop_state(device_number) != initial_state, 60, "the release of the loop device")
 
