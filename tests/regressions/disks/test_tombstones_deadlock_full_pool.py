@@ -29,9 +29,10 @@ PUNCH_HOLE_MODE = 3
 
 
 def truncate_files(file_count=200):
-    """Each file is sparse, and is open for reading on another mount, as under `tail -f`."""
+    """Each file is sparse, and is open for writing on another mount, so each truncation reaches the servers."""
     for index in range(file_count):
-        with open(get_mount_path(0, f"sparse-{index}"), "wb") as file, open(get_mount_path(1, f"sparse-{index}")):
+        name = f"sparse-{index}"
+        with open(get_mount_path(0, name), "wb") as file, open(get_mount_path(1, name), "r+b"):
             file.truncate(64 * GIB)
             file.truncate(0)
         log_message("finished truncation", index)
