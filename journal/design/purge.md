@@ -29,4 +29,6 @@ All were compared on paper; only the chosen ones were built.
 - `mv` of an old tree into the scratch directory changes no file's times. The move records its time in the directory.
 - A restore brings back old access times. It records its time in each directory that has a rule.
 
-A wall clock that jumps forward by the period on the metadata leader makes every closed file due. Nothing guards against that.
+A wall clock that jumps forward by the period on the metadata leader makes every closed file due. Nothing guards against that yet, which breaks the promise about
+clock jumps. A comparison with `CLOCK_BOOTTIME` would miss a member that starts with a wrong clock. The planned fix takes the time that a majority of the
+members has reached, and needs a request for it.

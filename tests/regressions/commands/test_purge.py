@@ -3,22 +3,27 @@
 import json
 import os
 
+import pytest
 from harness.access import use_identity
-from harness.cluster import get_json, get_mount_path, run_epochfs
+from harness.cluster import find_leader, get_json, get_mount_path, get_pid, run_epochfs
 from harness.environment import STATE_DIRECTORY
-from harness.processes import run_program, wait_until
+from harness.processes import poll_until, run_program, wait_until
 from harness.users import OTHER_ID, USER_ID, run_as_user, start_shared_cluster
 
 DAY_SECONDS = 86400
 SKIP_PATH = STATE_DIRECTORY / "days-have-passed"
-# The wall clock is three days ahead while SKIP_PATH exists.
+# The wall clock is three days ahead while SKIP_PATH exists, and in a process whose ID names a file beside it.
 CLOCK_SOURCE = f"""
+#include <stdio.h>
 #include <sys/syscall.h>
 #include <time.h>
 #include <unistd.h>
 int clock_gettime(clockid_t clock, struct timespec *time) {{
     int result = syscall(SYS_clock_gettime, clock, time);
-    if (clock == CLOCK_REALTIME && access("{SKIP_PATH}", F_OK) == 0) time->tv_sec += {3 * DAY_SECONDS};
+    if (clock != CLOCK_REALTIME) return result;
+    char own_path[256];
+    snprintf(own_path, sizeof own_path, "{SKIP_PATH}-%d", getpid());
+    if (access("{SKIP_PATH}", F_OK) == 0 || access(own_path, F_OK) == 0) time->tv_sec += {3 * DAY_SECONDS};
     return result;
 }}
 """
@@ -73,6 +78,18 @@ def test_purge_removes_only_unused_files():
     logged_files = json.loads(run_as_user("purge", tree, "--log", "--json").stdout)["files"]
     assert sorted(file["path"] for file in logged_files) == expected
     assert get_json("purge", tree, "--log")["file_count"] == 3
+
+
+@pytest.mark.xfail(reason="known issue; an election can replace the leader with the wrong clock", strict=False)
+def test_wrong_clock_of_the_leader_purges_no_new_file():
+    start_cluster_with_clock()
+    tree = get_mount_path(0, "scratch")
+    tree.mkdir()
+    run_epochfs("policy", "set", tree, "--purge-unused-after", "2d")
+    (tree / "new").write_text("new")
+    SKIP_PATH.with_name(f"{SKIP_PATH.name}-{get_pid(find_leader('metadata'))}").touch()
+    # A closed file counts as open until its mount has released it.
+    assert not poll_until(lambda: get_json("purge", tree)["file_count"] > 0, 10), "the new file was removed"
 
 
 def test_bad_commands_change_nothing():
