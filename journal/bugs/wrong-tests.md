@@ -117,9 +117,10 @@ at a load average above 100. Nothing was changed.
 The known issue of the first case remains. A follower could discard its state before a snapshot that does not fit, but it would then be a
 new member. That was not built, because it deletes a voter's log without an operator, also when another program has filled the disk.
 
-## Two cases that a whole run found
+## Three cases that a whole run found
 
 | Case | Cause | Change |
 |---|---|---|
 | `test_truncation_waits_in_full_pool`, an expected failure that passed | A writer now keeps its lease beside an idle reader, and 200 truncations no longer filled the pool, also with an `fsync` or a read between them | The second mount opens the file for writing. That also gives `test_tombstones_deadlock_full_pool` its trigger back |
 | `test_killed_mount_ends_as_the_last_process_of_its_namespace` | A stopped helper had ended before its `SIGKILL`, probably because the kernel hangs up an orphaned process group | The case accepts that, and still requires the release of the loop device |
+| `test_rolling_upgrade_needs_the_finished_previous_one`, once, without its output | `local start` succeeds once a server listens, if it gets no status in 3 s. Paused map members reproduce that; 32 plain runs did not | The case then requires the server's exit, and the refusal in its log |

@@ -14,8 +14,10 @@ import pytest
 from harness.cluster import (
     get_json,
     get_mount_path,
+    get_node,
     list_names,
     mount_all,
+    read_log,
     run_epochfs,
     start_cluster,
     start_nodes,
@@ -176,7 +178,12 @@ def test_rolling_upgrade_needs_the_finished_previous_one():
     for name in ["mount-1", "storage-0"]:
         stop_nodes([name], signal.SIGTERM)
         result = start_nodes([name], check=False)
-        assert result.returncode != 0 and "it has feature version 2" in result.stderr, name
+        if name == "storage-0" and result.returncode == 0:
+            # `local start` waits only for the port if it gets no status in time. The server reads the map afterwards.
+            wait_until(lambda: get_node("storage-0")["pid"] is None, 120, "the exit of storage-0")
+            assert "it has feature version 2" in read_log(name)
+        else:
+            assert result.returncode != 0 and "it has feature version 2" in result.stderr, result
         start_nodes([name], binary=OLD_BINARY)
     check_all_files()
     wait_until(lambda: run_epochfs("upgrade", "finish", binary=OLD_BINARY, check=False).returncode == 0, 120, "finish")
