@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Measures how long calls wait while `epochfs mount --replace` runs, on a local cluster. It needs root.
 
-Usage: measure_mount_replacement.py EPOCHFS DIRECTORY [--writers COUNT] [--open-files COUNT] [--runs COUNT]
+Usage: measure_mount_replacement.py EPOCHFS DIRECTORY [--writers COUNT] [--open-files COUNT] [--known-files COUNT]
 """
 
 import argparse
@@ -63,6 +63,16 @@ def hold_files(caller: Caller, directory: Path, file_count: int) -> None:
         time.sleep(0.001)
 
 
+def look_up_new_files(arguments: argparse.Namespace, mount_point: Path) -> None:
+    """The kernel keeps an inode for each file, and the mount must hand its record of that over."""
+    options = ["--files", str(arguments.known_files), "--phase", "create"]
+    command = [arguments.epochfs, "--config", arguments.directory / "admin.toml", "bench", "metadata", *options]
+    subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+    [tree] = mount_point.iterdir()
+    if sum(entry.stat().st_nlink for entry in os.scandir(tree)) != arguments.known_files:
+        raise ValueError(f"{tree} does not have {arguments.known_files} files")
+
+
 def take_longest_seconds(callers: list[Caller]) -> float:
     durations = [caller.longest_seconds.value for caller in callers]
     for caller in callers:
@@ -71,6 +81,8 @@ def take_longest_seconds(callers: list[Caller]) -> float:
 
 
 def measure_replacements(arguments: argparse.Namespace, mount_point: Path) -> None:
+    if arguments.known_files:
+        look_up_new_files(arguments, mount_point)
     holder = Caller(lambda caller: hold_files(caller, mount_point, arguments.open_files))
     while holder.call_count.value == 0 and holder.process.is_alive():
         time.sleep(0.1)
@@ -101,6 +113,7 @@ def main() -> None:
     parser.add_argument("directory", type=Path, help="it must not exist, and is removed afterwards")
     parser.add_argument("--writers", type=int, default=4)
     parser.add_argument("--open-files", type=int, default=128)
+    parser.add_argument("--known-files", type=int, default=0, help="closed files that the kernel has looked up")
     parser.add_argument("--runs", type=int, default=5)
     parser.add_argument("--disk-bandwidth", help="the limit of each server, such as 20MiB")
     arguments = parser.parse_args()

@@ -191,25 +191,30 @@ def measure_writable_descriptors(mounts: Mounts) -> Results:
     return results
 
 
-def time_reads(path: Path, data: bytes, length: int, offsets: list[int]) -> float:
-    """Returns the time of the second of two passes through one descriptor."""
+def time_reads(path: Path, data: bytes, length: int, offsets: list[int]) -> list[float]:
+    """Returns the times of two passes through one descriptor."""
+    buffer, pass_seconds = memoryview(bytearray(length * len(offsets))), []
+    parts = [([buffer[index * length :][:length]], offset) for index, offset in enumerate(offsets)]
+    expected = b"".join(data[offset : offset + length] for offset in offsets)
     with open(path, "rb", buffering=0) as file:
         for _ in range(2):
-            start_time = time.monotonic()
-            parts = [os.pread(file.fileno(), length, offset) for offset in offsets]
-            seconds = time.monotonic() - start_time
-    check_data(b"".join(parts), b"".join(data[offset : offset + length] for offset in offsets), path)
-    return seconds
+            buffer[:] = bytes(len(buffer))
+            descriptor, start_time = file.fileno(), time.monotonic()
+            for part, offset in parts:
+                os.preadv(descriptor, part, offset)
+            pass_seconds.append(time.monotonic() - start_time)
+            check_data(bytes(buffer), expected, path)
+    return pass_seconds
 
 
 def measure_reads_beside_a_mapping(mounts: Mounts) -> Results:
     mounts.get_path(0, "input").write_bytes(data := os.urandom(16 * MIB))
     mounts.get_path(0, "database").write_bytes(bytes(8 * KIB))
     mappings, offsets = [mmap.mmap(-1, 4 * KIB) for _ in range(1400)], list(range(0, len(data), 8 * KIB))
-    results = {"alone_seconds": time_reads(mounts.get_path(1, "input"), data, 8 * KIB, offsets)}
+    results = {"alone_seconds": time_reads(mounts.get_path(1, "input"), data, 8 * KIB, offsets)[1]}
     with open(mounts.get_path(1, "database"), "r+b") as file, mmap.mmap(file.fileno(), 0) as mapping:
         mapping[0] = 1
-        results["beside_seconds"] = time_reads(mounts.get_path(1, "input"), data, 8 * KIB, offsets)
+        results["beside_seconds"] = time_reads(mounts.get_path(1, "input"), data, 8 * KIB, offsets)[1]
     del mappings
     return results
 
@@ -221,17 +226,19 @@ def set_immutable(path: Path) -> None:
 
 
 def measure_immutable_reads(mounts: Mounts) -> Results:
-    mounts.get_path(0, "input").write_bytes(data := os.urandom(16 * MIB))
-    set_immutable(mounts.get_path(0, "input"))
+    data = os.urandom(16 * MIB)
+    results: Results = {}
     patterns = {
         "sequential_720": (720, list(range(0, 8 * MIB, 720))),
         "sequential_8192": (8 * KIB, list(range(0, len(data), 8 * KIB))),
         "random_4096": (4 * KIB, random.sample(range(0, len(data), 4 * KIB), 4000)),
     }
-    return {
-        f"{name}_reads_per_second": len(offsets) / time_reads(mounts.get_path(1, "input"), data, length, offsets)
-        for name, (length, offsets) in patterns.items()
-    }
+    for name, (length, offsets) in patterns.items():
+        mounts.get_path(0, name).write_bytes(data)
+        set_immutable(mounts.get_path(0, name))
+        for state, seconds in zip(["cold", "warm"], time_reads(mounts.get_path(1, name), data, length, offsets)):
+            results[f"{name}_{state}_reads_per_second"] = round(len(offsets) / seconds)
+    return results
 
 
 def measure_scans(mounts: Mounts) -> Results:
@@ -249,19 +256,45 @@ def measure_scans(mounts: Mounts) -> Results:
     return results
 
 
-def measure_copies(mounts: Mounts) -> Results:
-    mounts.get_path(0, "dense").write_bytes(data := os.urandom(256 * MIB))
-    with open(mounts.get_path(0, "sparse"), "wb") as file:
-        os.pwrite(file.fileno(), b"end", 256 * GIB)
-    results = {}
-    for name in ["dense", "sparse"]:
-        start_time = time.monotonic()
-        subprocess.run(["cp", mounts.get_path(1, name), mounts.get_path(1, f"{name}-copy")], check=True)
-        results[f"{name}_seconds"] = time.monotonic() - start_time
-    check_data(mounts.get_path(2, "dense-copy").read_bytes(), data, "dense-copy")
-    with open(mounts.get_path(2, "sparse-copy"), "rb") as copy:
-        check_data(os.pread(copy.fileno(), 10, 256 * GIB - 1), b"\0end", "sparse-copy")
+def time_copy(mounts: Mounts) -> Results:
+    command = ["cp", str(mounts.get_path(1, "source")), str(mounts.get_path(1, "copy"))]
+    return {"seconds": time_call(lambda: subprocess.run(command, check=True))}
+
+
+def measure_dense_copy(mounts: Mounts) -> Results:
+    mounts.get_path(0, "source").write_bytes(data := os.urandom(256 * MIB))
+    results = time_copy(mounts)
+    check_data(mounts.get_path(2, "copy").read_bytes(), data, "the dense copy")
     return results
+
+
+def measure_sparse_copy(mounts: Mounts) -> Results:
+    with open(mounts.get_path(0, "source"), "wb") as file:
+        os.pwrite(file.fileno(), b"end", 8 * GIB)
+    results = time_copy(mounts)
+    with open(mounts.get_path(2, "copy"), "rb") as copy:
+        check_data(os.pread(copy.fileno(), 10, 8 * GIB - 1), b"\0end", "the sparse copy")
+    return results
+
+
+def measure_hot_field(mounts: Mounts) -> Results:
+    """16 processes read one field 1,000 times in all. Each `O_DIRECT` open discards the mount's cached data."""
+    mounts.get_path(0, "input").write_bytes(data := os.urandom(16 * MIB))
+    offset, length = 5 * MIB, 128 * KIB
+
+    def read_field(index: int) -> None:
+        with mmap.mmap(-1, length) as buffer:
+            for _ in range(index, 1000, 16):
+                descriptor = os.open(mounts.get_path(index, "input"), os.O_RDONLY | os.O_DIRECT)
+                count = os.preadv(descriptor, [buffer], offset)
+                check_data(buffer[:count], data[offset : offset + length], "the hot field")
+                os.close(descriptor)
+
+    metric_name = "epochfs_storage_client_read_bytes_total"
+    initial_counts = mounts.read_metrics("storage", metric_name)
+    results = {"seconds": time_processes(read_field, 16)}
+    byte_counts = [new - old for old, new in zip(initial_counts, mounts.read_metrics("storage", metric_name))]
+    return results | ({"busiest_server_share": max(byte_counts) / sum(byte_counts)} if any(byte_counts) else {})
 
 
 def measure_shared_log(mounts: Mounts) -> Results:
@@ -282,7 +315,9 @@ MEASUREMENTS = {
     "mapping": measure_reads_beside_a_mapping,
     "immutable": measure_immutable_reads,
     "scans": measure_scans,
-    "cp": measure_copies,
+    "cp": measure_dense_copy,
+    "sparse": measure_sparse_copy,
+    "hot": measure_hot_field,
     "log": measure_shared_log,
 }
 
@@ -310,12 +345,13 @@ def main() -> None:
     target = parser.add_mutually_exclusive_group(required=True)
     target.add_argument("executable", nargs="?", type=Path, help="the epochfs executable of a new cluster")
     target.add_argument("--mounts", nargs="+", type=Path, help="the mount points of a running file system")
+    parser.add_argument("--cluster", type=Path, help="the directory of the local cluster of those mount points")
     parser.add_argument("--only", nargs="+", choices=MEASUREMENTS, default=list(MEASUREMENTS))
     parser.add_argument("--directory", default="/dev/shm", help="the parent of the cluster (default: %(default)s)")
     parser.add_argument("--isolated", action="store_true", help=argparse.SUPPRESS)
     arguments = parser.parse_args()
     if arguments.mounts:
-        run_measurements(arguments.mounts, None, arguments.only)
+        run_measurements(arguments.mounts, arguments.cluster, arguments.only)
     elif arguments.isolated:
         run_on_new_cluster(arguments)
     else:

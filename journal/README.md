@@ -7,11 +7,12 @@ describes the present, and [known issues](../docs/users/known-issues.md) lists t
 
 - [Access times](design/access-times.md)
 - [POSIX ACLs](design/acls.md)
+- [Analysis reads, measured](design/analysis-reads.md)
 - [Opens of large files without commits (reverted)](design/announced-opens.md)
 - [A member reserves a group before it copies any of it](design/backfill-reservations.md)
 - [The baseline, and the targets against it](design/baseline.md)
 - [Bounded verification](design/bounded-verification.md)
-- [Immutable files through the kernel's cache (reverted)](design/cached-reads.md)
+- [Immutable files through the kernel's cache](design/cached-reads.md)
 - [Cached data across `close`](design/cached-versions.md)
 - [The client's write order and retries](design/client-writes.md)
 - [Conversion and release of coded extents](design/coded-conversion.md)
@@ -20,6 +21,7 @@ describes the present, and [known issues](../docs/users/known-issues.md) lists t
 - [What the map service knows about coded data](design/coded-reports.md)
 - [Checking coded writes against the disks](design/coded-write-verification.md)
 - [Coded writes: parity first, copies later](design/coded-writes.md)
+- [Owners of state, and directories](design/code-structure.md)
 - [The latency of a metadata commit](design/commit-latency.md)
 - [Only positive evidence marks a directory as a copy](design/copy-detection.md)
 - [Revoking single credentials](design/credential-revocation.md)
@@ -30,6 +32,7 @@ describes the present, and [known issues](../docs/users/known-issues.md) lists t
 - [Explicit creation of a cluster](design/explicit-creation.md)
 - [A disk fails alone](design/failed-disks.md)
 - [Failure detection under overload](design/failure-detection.md)
+- [A congested network is no failure](design/congestion.md)
 - [Sharing a server between mounts](design/fair-sharing.md)
 - [Priorities](design/priorities.md)
 - [The fault test on real processes](design/fault-test.md)
@@ -37,6 +40,7 @@ describes the present, and [known issues](../docs/users/known-issues.md) lists t
 - [The order of writes and explicit times](design/file-times.md)
 - [Rebuild the fragment, not the extent](design/fragment-rebuild.md)
 - [Fewer wake-ups for each fragment](design/gathered-fragments.md)
+- [What limits a checkpoint on one machine, and the put window](design/put-window.md)
 - [Inherited policies](design/inherited-policies.md)
 - [Load by job and user](design/job-statistics.md)
 - [The kernel's size of a file](design/kernel-size.md)
@@ -86,12 +90,14 @@ describes the present, and [known issues](../docs/users/known-issues.md) lists t
 - [Failure detection, and what broke with 6,000 clients](design/scale.md)
 - [Claims without prediction](design/server-claims.md)
 - [Writes to a shared file](design/shared-writes.md)
+- [The restart read of a shared file](design/shared-restart.md)
 - [Coding what a mount has, whatever its shape](design/short-coded-writes.md)
 - [The simulator](design/simulator.md)
 - [The size fence](design/size-fence.md)
 - [Consent before a recovery step can lose data](design/skipped-logs.md)
 - [Slow connections](design/slow-connections.md)
 - [Spares relieve a slow holder](design/slow-holders.md)
+- [Creates beside a slow leader](design/slow-leader.md)
 - [Admitting writes to a pool that is nearly full](design/space-admission.md)
 - [Skipping holes](design/sparse-search.md)
 - [Servers whose disks hang](design/stalled-disks.md)

@@ -9,7 +9,7 @@ import pytest
 REPOSITORY = Path(__file__).parent.parent
 BUILD_MESSAGES_PATH = REPOSITORY / "target/test-build.json"
 # These tests of mount_semantics also run as an ordinary user, on unprivileged mounts.
-UNPRIVILEGED_PREFIXES = ("atomicity::", "asynchronous_io::", "callers::")
+UNPRIVILEGED_PREFIXES = ("atomicity::", "asynchronous_io::", "callers::", "replacement::")
 # No other test's namespace gets a copy of this test's mounts, which would keep them in use.
 ISOLATION_COMMAND = ["timeout", "--verbose", "--signal=KILL", "3000", "unshare", "--mount"]
 

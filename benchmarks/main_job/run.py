@@ -6,6 +6,7 @@ Steps:
   replace:LABEL:...                the same, while servers are added and drained
   verify:LABEL, delete:LABEL       reads it through other hosts; removes it
   migrate:LABEL                    waits for the end of the migration
+  stall:LABEL:SECONDS              times small synced writes of one mount per host, while servers are replaced
   tcp:LABEL:MIB_PER_MOUNT:STREAMS  sends its fragments over plain TCP, on that many connections per mount at once
 """
 

@@ -1,8 +1,10 @@
 """The steps that all client hosts run together. Barrier files in the file system itself give each its start time."""
 
+import concurrent.futures
 import dataclasses
 import json
 import os
+import random
 import signal
 import subprocess
 import sys
@@ -13,6 +15,11 @@ from typing import Any
 from host import PLAIN_TCP_SCRIPT, Host, wait_until
 
 STATUS_FIELDS = "health", "epoch", "migration", "coding", "diagnoses", "groups"
+PROBE_BYTES = 4096
+PROBE_INTERVAL_SECONDS = 0.05
+# Each probe writes to one of this many stripes, which are in different groups.
+PROBE_STRIPE_COUNT = 64
+PROBE_STRIDE_BYTES = 16 << 20
 
 
 @dataclasses.dataclass
@@ -58,6 +65,11 @@ class StepRunner:
         }
         if action == "tcp":
             record |= self.finish_process(self.start_plain_tcp(start, *parameters))
+        elif action == "stall":
+            with concurrent.futures.ThreadPoolExecutor(1) as pool:
+                replacement = pool.submit(self.replace_servers, start) if self.get_host_index() == 0 else None
+                record |= self.probe_writes(label, start["time"], float(parameters[0]))
+                record |= replacement.result() if replacement else {}
         elif action in ("write", "replace", "verify"):
             parameter_path = self.host.run_directory / f"{label}.parameters"
             if action != "verify":
@@ -88,7 +100,7 @@ class StepRunner:
         elif action == "migrate":
             self.host.run_admin_command("migration", "wait", "--timeout", f"{self.timeout_seconds:.0f}s")
         else:
-            raise ValueError(f"action is {action}; expected write, replace, verify, delete, migrate or tcp")
+            raise ValueError(f"action is {action}; expected write, replace, verify, delete, migrate, stall or tcp")
 
     def start_benchmark(self, is_verification: bool, label: str, parameters: str, start_time: float) -> Any:
         """A verification reads the ranks of the host that is halfway around."""
@@ -113,6 +125,20 @@ class StepRunner:
             *("--clients", mount_count, "--first-client", self.get_host_index() * mount_count, "--addresses"),
             *("{}:{}".format(*addresses[index]) for index in start["servers"]),
         )
+
+    def probe_writes(self, label: str, start_time: float, seconds: float) -> dict[str, Any]:
+        """Returns the start and the duration of small writes with `fdatasync` through this host's first mount."""
+        probes = []
+        with open(self.host.list_mount_points()[0] / f"stall-{label}-{self.host.name}", "wb", buffering=0) as file:
+            file.truncate(PROBE_STRIPE_COUNT * PROBE_STRIDE_BYTES)
+            time.sleep(max(0, start_time - time.time()))
+            while (probe_time := time.time()) < start_time + seconds:
+                offset = random.randrange(PROBE_STRIPE_COUNT) * PROBE_STRIDE_BYTES
+                os.pwrite(file.fileno(), os.urandom(PROBE_BYTES), offset)
+                os.fdatasync(file.fileno())
+                probes.append((probe_time, time.time() - probe_time))
+                time.sleep(PROBE_INTERVAL_SECONDS)
+        return {"probes": probes, "end_times": [time.time()]}
 
     def replace_servers(self, start: dict[str, Any]) -> dict[str, Any]:
         """Adds servers that are not in service, and drains the active ones that follow them."""

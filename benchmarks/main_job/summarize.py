@@ -110,6 +110,12 @@ def print_calls(logs: list[dict[str, Any]], start: float) -> None:
         )
 
 
+def print_probes(probes: list[tuple[float, float]], change_time: float) -> None:
+    for name, is_later in ("before", False), ("during", True):
+        durations = [seconds for time, seconds in probes if (time + seconds > change_time) == is_later]
+        print(f"  {len(durations)} writes {name} the change: {format_percentiles(durations, (50, 99, 100))} s")
+
+
 def print_machine_time(group: str, hosts: list[HostData], start: float, end: float, gib: float, last: float) -> None:
     def format_share(name: str) -> str:
         share = statistics.mean(host.get_core_share(name, start, end) for host in hosts)
@@ -147,7 +153,8 @@ def print_metrics(hosts: list[HostData], start: float, end: float) -> None:
         if max(counts.values()) >= 100:
             print(f"  {name.strip()} (upper bounds): {format_histogram(counts)}")
     events = (f"{name} {count:.3g}" for name, count in sorted(totals.items()) if EVENT_COUNTERS.match(name) and count)
-    print(f"  counters: {', '.join(events)}")
+    link_report_count = max(histograms['metadata_request method="report_links"'].values(), default=0)
+    print(f"  counters: reports of failed links {link_report_count:.0f}, {', '.join(events)}")
 
 
 def print_step(step: tuple[str, str], results: list[tuple[HostData, dict[str, Any]]], hosts: list[HostData]) -> None:
@@ -170,6 +177,8 @@ def print_step(step: tuple[str, str], results: list[tuple[HostData, dict[str, An
         diagnoses = dict(collections.Counter(diagnosis["kind"] for diagnosis in status["diagnoses"] or []))
         replacement_times = [round(time - start, 2) for time in first.get("replacement_times", [])]
         print(f"  epoch {status['epoch']}, {status['health']} {diagnoses}; replacement at {replacement_times}")
+    if probes := [probe for record in records for probe in record.get("probes", [])]:
+        print_probes(probes, first["replacement_times"][0])
     if step[0] == "delete":
         return
     print_calls([log for record in records for log in record.get("client_calls", [])], start)

@@ -241,3 +241,12 @@ commit waits for the witness.
 - **Test:** `tests/regressions/servers/test_wrong_address_blocks_all_io.py`, and
   `server_with_a_wrong_address_stays_down_until_it_answers_a_probe` in `map-service`.
 - **Cost:** the leader probes such a server four times a second. `status` calls it down, and does not name the cause.
+
+## A power loss during a server's start blocked writes for 10 s
+
+- **Found by:** the simulator's `failed_and_replaced_disks`, in about one seed of twenty. Each had two power losses of one server within 0.5 s.
+- **Cause:** a starting server listens before it accepts. Its kernel acknowledged the first message of a handshake, so the caller had nothing
+  to retransmit after the power loss, got no reset, and waited for the handshake's timeout. Only established connections had probes.
+- **Fix:** the caller's kernel probes the server every second during the handshake.
+- **Test:** that scenario, and `server_is_probed_until_the_handshake_ends` in `transport`.
+- **Cost:** one packet per second for each handshake that waits in a server's queue. It was not measured with thousands of clients.

@@ -74,7 +74,7 @@ missing, which dropped the result of that comparison.
 
 **Fix:** The result is kept, and an unreadable file counts as a copy. The identity stays the inode number and the creation time.
 
-**Test:** `damaged_map_file_does_not_pass_as_the_original` in `crates/storage/src/map_offer.rs`.
+**Test:** `damaged_map_file_does_not_pass_as_the_original` in `crates/storage/src/map/offer.rs`.
 
 **Cost:** After a crash, a server with an unreadable `map` file cannot continue a group alone.
 

@@ -38,7 +38,7 @@ changed, and there is no test, because no run shows a broken promise.
 
 ## A slow server stopped connecting new clients
 
-**Found by** a [scale test](../design/scale.md#the-handshake-collapse). It is partly fixed.
+**Found by** a [scale test](../design/scale.md#the-handshake-collapse). It took three attempts.
 
 **Cause.** A connection is closed once it has waited 2 s for its turn, but that time started at its task's first poll. The time
 in the runtime's queue did not count, so the server spent its time on clients that were about to give up.
@@ -57,7 +57,7 @@ clients after 20 and 40 s of one run, at a load average of 200 to 700.
 
 **What remains.** From about 60 ms for a handshake, the server still almost stops connecting clients. It recovers when they leave.
 
-**Tests.** `time_before_the_first_poll_counts_as_waiting`, and the expected failure `slow_server_keeps_connecting_clients`.
+**Tests.** `time_before_the_first_poll_counts_as_waiting`. The example `measure_handshake_overload` counts the clients that a slow server connects.
 
 **Cost.** A server with no free turn closes a connection sooner, and its client retries.
 
@@ -75,6 +75,11 @@ first and second 15 s of one run.
 
 Few turns end the collapse, but slow down a server that is merely busy. With 16 turns, 40 further clients took 3 to 26 s in 20 runs,
 against 53 s in one unchanged run, so the collapse only became milder. The number of turns would have to follow the duration of a step.
+
+### Turns that follow the duration of a step
+
+The steps that have a turn now take about 150 ms together. With 100 ms for a handshake, 145 and 143 clients connected in the second 15 s of two runs, of 150 that fit.
+That ends the collapse described above. The expected failure became the example `measure_handshake_overload`, and `slow_steps_get_fewer_turns` tests the rule.
 
 ## A hung disk that could not be replaced blocked reads
 

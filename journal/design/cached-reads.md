@@ -1,8 +1,5 @@
 # Immutable files through the kernel's cache
 
-**Not in the product.** The commit "Cache immutable files in the kernel, and open large files without commits" has the code, and the next one reverts it.
-What remains is listed at the end.
-
 ## Problem
 
 Each direct read is a request to the mount, so small reads were up to 500 times slower than on a file system that uses the page cache.
@@ -15,28 +12,37 @@ only the tearing needs a new rule. A descriptor cannot change its mode later, so
 
 | Question | Option | Result |
 |---|---|---|
-| Which handles delay `chattr -i`? | Those that were opened while the file was immutable | A mount shares one handle among its descriptors, so the service does not see each open |
-| | Those of all other sessions | Chosen. The caller's mount waits for its own descriptors first |
-| Two mounts clear the flag at once | Each `chattr` has a handle, for which the other would wait | An attempt marks the caller's session as having no cached reads |
-| An open without a commit | It always gets direct reads | Only files of up to 64 KiB are opened that way if they have the flag |
-| The caller's own descriptors | Wait for them | A program that opens the file and calls `ioctl` would wait forever |
-| | Exempt its process | Chosen. Their reads stay current like loads from a mapping, but can tear |
-| `ioctl` holds the inode lock, which `close` and `SEEK_END` can need | The wait for the same mount ends after 60 s with `ETXTBSY` | The timeout only refuses |
+| Which handles delay `chattr -i`? | Those that were opened while the file was immutable | A mount shares one handle among its descriptors, so the service does not see each open. `chattr` would wait for its own |
+| | Those of all other sessions, unless they have tried to clear the flag too | The first attempt; see below |
+| | Those that a further commit has *pinned* | Chosen. The service checks the flag in that commit, so no cached attribute can be wrong. It costs one commit per mount, not per descriptor |
+| When does a pin end? | With a commit at each last cached close | A fourth commit for each file |
+| | With its handle, or by a commit if that is still open 50 ms later | Chosen |
+| A pin belongs to | The session's hold on the file | A new open can overtake the close, and would inherit a pin that nobody ends |
+| | One handle | Chosen |
+| The caller's own descriptors | Wait for them | A program that opens the file and calls `ioctl` would wait for itself |
+| | Fail their reads once the file has changed | An error in an ordinary sequence of calls, and pages that a mapping has read would still be served |
+| | Drop the pins of its process | Built and removed. Their reads stayed current like loads from a mapping, but could tear, which is a wrong answer |
+| | Refuse the call | Chosen, after 3 s for a release that is on its way. `chattr` opens with `O_NONBLOCK`, and gets direct reads |
+| `ioctl` holds the inode lock, which `SEEK_END`, and `close` on older kernels, need | The wait ends after 60 s with `ETXTBSY` | The timeout only refuses |
+| A read at the end of the file sends a `GETATTR` with its handle, as `SEEK_END` does | Inspect the caller; a pinned file is answered without a query | A process that cannot be inspected gets direct reads |
+| Files of up to 64 KiB | Direct reads | One read returns the file, and its open needs no commit |
 
-| Debug build, one run | Direct | Cached |
-|---|---|---|
-| Sequential reads of 720 bytes, per second | 24,000 (release build) | 660,000 |
-| Warm random reads of 4 KiB, per second | 13,500 (release build) | 350,000 |
-| Restart from slabs on limited disks, bytes sent per byte | 1.2 | 1.57 |
+## The first attempt
 
-The kernel reads ahead beyond each slab, and hides the stride from the client's own read-ahead. That restart ran at 83 instead of 324 MiB/s, although at a lower
-priority. The files of a committed checkpoint therefore keep direct reads, unless they have the flag themselves.
+The commit "Cache immutable files in the kernel, and open large files without commits" has it, and the next one reverts it. It needed no further commit, but the
+mount, the library and the service each kept a part of the rule, and `mount --replace` lost the mount's part.
 
-A stream of overlapping opens can delay `chattr -i` without limit.
+Its case `test_clearing_waits_for_the_close[same_mount]` failed 14 of 20 runs, because `chattr -i` returned at once. By the code, a descriptor got direct reads whenever
+its open had no handle, and the two short opens of the preceding `chattr +i` enabled such opens on that mount. The failure was not reproduced. Now the mode depends only on
+the flag, the size and the open's flags, and the same sequence passes 20 of 20 runs.
 
-## What remains
+## Costs
 
-- `mount --replace` must hand over which descriptors are cached. That commit's merge was never built.
-- `test_clearing_waits_for_the_close[same_mount]` failed 14 of 20 runs, because `chattr -i` returned at once. The suspect is an open without a handle, which gets
-  direct reads. The commit gives large immutable files a handle, but the case was not run again.
-- One run of `mount_semantics` in a single process stalled for 9 minutes in three cases of `page_leases` and one of `locks`. Each passed alone; the cause is unknown.
+Small reads are 5 to 50 times as fast as before, and one pass in large calls runs at 0.4 times the direct rate ([figures](analysis-reads.md)).
+
+With the first attempt, a restart from slabs on limited disks sent 1.57 instead of 1.2 bytes per byte, and ran at 83 instead of 324 MiB/s, although at a lower priority.
+The kernel reads ahead beyond each slab, and hides the stride from the client's own read-ahead. The files of a committed checkpoint therefore keep direct reads.
+
+The page guard starts to drop pages earlier the more a mount has read. By its schedule, a mount that has cached tens of GiB drops them between two renewals.
+
+**Tests.** The scenario `flag_changes_beside_pins` fails without `FlagPin`. `test_cached_reads.py` covers the kernel, the replacement of a mount and its eviction.

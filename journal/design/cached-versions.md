@@ -34,5 +34,6 @@ blocks of the file. A slab's extent can start at any offset, so that costs a lit
 
 The first row now runs at 84% of a file per rank instead of 74%, and the second at 73% instead of 75%. The last column is part of the reverted commit of the
 [cached reads](cached-reads.md). It gains nothing in the first row, probably because it widens only prefetched records; applying its test to every request was not tried.
+The widening now [follows the descriptors](shared-restart.md).
 
 **Tests.** The scenario `readers_beside_writers` fails without `CachedVersion`.

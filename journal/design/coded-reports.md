@@ -26,3 +26,6 @@ reports without slowing clusters that have no coded data.
 - The count of failed servers first included a restarted one only if its old disk was detected. One of 5,800 simulations
   approved the removal of two dead servers while two others had undetected old disks. Every restart now counts until all
   groups have reported no degraded extent.
+- `remove --lost` waited 1.5 s for reports, and then counted each missing one as data that may be lost. A group must first activate, so on a busy machine
+  the command advised `--accept-data-loss` after a rack's failure that had lost nothing. A group that can report with the servers that are up now
+  causes a transient refusal, which the command repeats. A longer wait in the leader could have committed the removal after the command had given up.

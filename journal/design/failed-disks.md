@@ -35,6 +35,10 @@ Its cost is that the index is written twice, and that one server receives the wh
 
 A start is refused if most directories are newly missing, because file systems that are not mounted yet look the same.
 
+**A start from a failed directory.** Its roster cannot say that it has failed. If it is readable again, and the label of the only other directory
+is not, the server starts from the older state. It is then a server with an old disk, and counts as one of the two losses that the promises cover.
+A seed of the simulator showed that as a false health; the fault injector had not counted the loss.
+
 Earlier releases cannot read a store without its first directory, so all of this starts at `epochfs upgrade finish`.
 
 **Tests.** `failed_directories.rs` of the store; the scenarios `failed_and_replaced_disks`, `drained_and_added_disks` and

@@ -6,7 +6,8 @@ A checkpoint creates, writes and closes 768,000 files in 5 s, which leaves 6.5 �
 mount sent four requests for each file. Each unlink woke every server, and each rank of a shared file had its own handle.
 
 **The goal for creates is not met.** Through 32 mounts, the leader's busiest thread takes 21 to 23 µs per file, and all threads 87 to 94.
-That for opening one file is met: 2 s. [The second round](#second-round-lookups-releases-and-removals) has these figures.
+That for opening one file is met: 2 s. [The second round](#second-round-lookups-releases-and-removals) has these figures, and
+[the third](#third-round-the-apply-thread-and-the-latency-of-one-file) the ceiling of one Raft group.
 
 ## Method of the first round
 
@@ -121,6 +122,61 @@ The changes were built together. Their request counts separate them, and their t
 | Keep the rows of slots and handles outside the cache, or maintain the cache on the store thread | At most a quarter of the apply thread by its profile, for a second path through the journal and the sweep |
 | Commit a removal before the kernel locks its directory | The kernel has not yet permitted it. The hard delete therefore has one commit under each mount's lock |
 | Partition the namespace | The apply thread's ceiling is about 70,000 files per second with a mount's requests, and 110,000 with two commits, by its time per file on these virtual machines. That is below the 154,000 of the target. A checkpoint is one directory, so this needs split directories and sessions in several groups |
+
+## Third round: the apply thread, and the latency of one file
+
+The gain of this round is [with a slow leader](slow-leader.md). Nothing below was kept.
+
+An otherwise idle 32-core virtual machine, tmpfs, three alternating runs of release builds. Its host withheld 24 and 48 CPU seconds in the first two
+runs of "After", and 2 to 9 in the others. "Before" is `c66a8388`. "After" has the changes for a slow leader, and adjacent buckets. Times are µs per file.
+
+| Workload | Figure | Before | After |
+|---|---|---|---|
+| 384,000 files of 512 bytes through 32 mounts, 4,096 ranks | Seconds | 26.0, 25.9, 27.5 | 27.8, 27.9, 25.5 |
+| | Busiest thread, which serves requests | 23.3, 23.9, 24.7 | 24.6, 24.3, 24.0 |
+| | Apply thread | 13.4, 13.3, 13.7 | 13.7, 13.6, 13.0 |
+| | All threads of the leader | 92, 93, 97 | 92, 92, 88 |
+| 512,000 empty files of 200 library clients, 25,600 ranks, two commits | Seconds | 3.92, 3.66, 4.22 | 3.91, 3.95, 3.46 |
+| | Apply thread | 6.4, 6.1, 7.1 | 6.3, 6.5, 5.7 |
+
+The measured ceiling of one Raft group is thus 130,000 to 148,000 files per second with the library's two commits. By the apply thread's
+time, it is about 75,000 with a mount's three changes in small batches.
+
+### The apply thread
+
+A temporary program applied the creates, commits and releases of 3,000 sessions with 128 files each, on a loaded machine. A file took about 10 µs:
+6 for the create, 2.5 for the commit and 1.5 for the release. The profile is flat: 21% for writing rows, 11% for reading them, and 8% for the kernel's page faults.
+
+| Attempt | Result |
+|---|---|
+| A hash that gives runs of 8 consecutive IDs adjacent buckets ("Give consecutive IDs adjacent buckets in the metadata tables") | Medians of nine runs: 10.2 to 9.5 with 16 changes per message, and 12.9 on both sides with one. The cluster showed no gain, so a later commit removes it |
+| Huge pages for the heap | 12.5 and 12.0 against 12.0 and 11.7 |
+| An allocator that returns no memory | No gain in one run |
+
+### Latency
+
+One process that writes a file of 4 KiB waits for about eight FUSE requests, the commit of the create, a query for its `fstat`, three copies, and the
+commit of the size. A trace shows no timer on that path, only threads that wake each other. I did not time those steps on an idle machine.
+The members stop polling 0.5 ms after an event, so they sleep before each step of such a process.
+
+The commit "Try switches for the latency of creates" has these variants, and the next one removes them. Cells are files per second, with 4 mounts and 16 ranks.
+The easy case has 32,000 files and the hard one 8,000; MooseFS had 24,000, and the output of its easy case was lost.
+
+| Variant | Create, easy | Delete, easy | Create, hard | Delete, hard | One process |
+|---|---|---|---|---|---|
+| Before | 9,116, 9,013, 8,592 | 13,061, 14,093, 12,593 | 3,176, 3,266, 3,163 | 3,352, 3,262, 3,085 | 290, 309, 228 |
+| After | 8,375, 8,358, 8,951 | 12,851, 12,325, 13,515 | 3,165, 3,036, 3,348 | 3,017, 2,962, 3,299 | 249, 245, 304 |
+| A thread that creates alone in its directory does not defer | 9,162, 8,943, 9,262 | 12,447, 12,504, 13,091 | 2,992, 3,104, 3,272 | 2,910, 3,144, 3,302 | 252, 245, 270 |
+| That, and mounts with `busy_poll` | 10,431, 9,824, 10,557 | 14,393, 13,404, 14,591 | 3,396, 3,138, 3,596 | 3,360, 2,760, 3,589 | 286, 206, 287 |
+| Members poll for 2 ms | 8,330, 8,083, 8,874 | 12,923, 12,011, 13,261 | 3,124, 2,650, 3,338 | 3,171, 3,121, 3,691 | 326, 297, 381 |
+| Only two FUSE threads read requests, without polling | 8,401, 8,268, 8,483 | 12,665, 12,597, 13,108 | 3,084, 3,006, 3,139 | 2,906, 2,909, 3,226 | 225, 226, 309 |
+| Two log entries in flight | 8,090, 8,546, 8,864 | 12,022, 12,055, 13,698 | 3,133, 2,813, 3,141 | 3,188, 2,774, 3,357 | 278, 191, 281 |
+| No deferral, 2 ms and two FUSE threads together | 9,512, 7,953, 9,386 | 13,647, 11,132, 13,693 | 3,168, 3,088, 3,125 | 3,514, 3,317, 3,418 | 380, 292, 350 |
+| MooseFS | | | 3,232, 3,330, 3,171 | 6,142, 6,577, 6,037 | |
+
+None reaches the rates that MooseFS had in the easy case of the second round. Its hard create was 1.8 times as fast as then; I do not know why.
+Polling for 2 ms gains a lone process 21 to 31%, and would occupy six cores of the members for it. Not deferring gains the easy create 3 to 9%.
+Both would have changed the timing of many tests, which I could not run again. I had expected the cold caches of eight FUSE threads to matter, and they do not.
 
 ## What remains
 

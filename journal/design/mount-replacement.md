@@ -26,7 +26,7 @@ Descriptors with a lost write, or of an evicted session, prevent the replacement
 | Hold page reads at the gate? | No. An invalidation would wait for their locked pages. They enter the state machine, and their demand for the lease is held |
 | Send the held requests to the successor? | No. fuser does not expose their bytes, and a reply must use the descriptor that read the request. `FUSE_NOTIFY_RESEND` does it, from Linux 6.9 |
 | How do fuser's threads stop? | The mount sends one `statfs` per thread, whose handler blocks. Waiting for the process's exit would add the release of its memory to the pause, and would abort the held requests |
-| Calls between two requests | Inspected reads, writes and deferred creates run to their end. Their state includes lease guards. The tables of node IDs and permissions are sent whole |
+| Calls between two requests | Inspected reads, writes and deferred creates run to their end. Their state includes lease guards. The tables of node IDs and permissions are sent |
 | A running request needs a kernel lock of a held one | The attempt times out, all requests continue, and the next attempt has twice the time. A timeout only ever causes a retry |
 
 ## The decision
@@ -53,6 +53,20 @@ bound of the pause. No release build or idle machine has been measured.
 | The same with two such processes, on disks of 20 MiB/s | 0.22 to 0.69 s |
 | 1,000 locked files | 0.14 to 0.21 s |
 
-## Open
+## Many known inodes
 
-- No `.schema` file pins the messages yet. Record `Offer`, `Introduction` and `Instruction` when version 4 is released.
+The snapshot had an entry for every inode that the kernel knew. After a `du` of 768,000 files, each attempt exceeded its 0.6 s, and the command failed after 30 s,
+in six of six runs. It blamed a running call, because the snapshot had no message of its own. The profile showed only the copying of the tables, and passes over
+all files that took each one's lock.
+
+| Option | Result |
+|---|---|
+| Encode the tables without copying them | Not built. The successor would still allocate 768,000 states during the pause |
+| Have the kernel forget its inodes first | Not built. It takes a notification for each name, and the jobs look them up again |
+| Send the tables before the pause, and record the keys that change | Chosen. The pause depends only on the files in use |
+
+A file's state changes through shared references, not through its table. It is therefore sent early only while the table has the only reference, and each access
+that returns a reference counts as a change. The successor keeps the tables apart until the end: it has the open files too, and their notifications would act on
+outdated entries.
+
+With `--known-files 768000 --writers 1`, a debug build and a load average over 100, the longest call took 0.07, 0.07 and 0.18 s, and the command 5.1 to 7.8 s.

@@ -30,7 +30,7 @@ client now steps through the candidates by the golden ratio.
 
 ## Figures
 
-The figures of an idle machine are in [scale](../../docs/operators/scale.md#replacing-20-of-300-servers). These are from
+The figures of an idle machine are in [scale](../../docs/operators/scale.md#replacements-failures-and-a-full-pool). These are from
 `benchmarks/measure_replacement.py`, one run each, on a 32-core machine with a load of 200 to 400 from other work. Quiet checkpoints
 varied by up to 20% there. The builds also differ in other changes, and no change was measured by itself. No byte was wrong.
 
@@ -65,3 +65,61 @@ conversions, and each fetch that waited at a holder, had its own timer of 25 ms.
 On 12 servers without limits, a drain took 3.9 s instead of 1.8 s. Its conversions waited for the backfill of all servers, although that
 had only descriptors to copy, and ended only with its reports to the map service. A backfill without payload bytes now delays nothing.
 That cause was found by reading. None of these three changes has been measured yet, and that the map file caused the two slow runs is an inference.
+
+## Where the disks' time goes
+
+To find the next limit, a temporary patch logged every transfer of the limited disks with its file. One run of each event, on a
+machine with 32 cores and no other work, at `c66a8388`. Sizes are MB for all servers during the event's slowest checkpoint, and those of a quiet one follow in parentheses.
+
+| Event | Slowest, to the quiet one | Fragments and copies | Journals | Map files |
+|---|---|---|---|---|
+| 20 of 300 servers are replaced | 1.34x | 1,575 (1,574) | 194 (51) | 152 (0) |
+| The same, 32 mounts with 8 MiB buffers | 1.85x | 1,670 (1,575) | 401 (97) | 1 (0) |
+| 1 of 150 is lost, repaired and returns; 16 such mounts | 1.84x | 792 (787) | 199 (32) | 214 (0) |
+| A rack of 10 of 150 is killed | 2.55x | 1,585 (787) | 27 (27) | 209 (0) |
+| That rack is paused, and resumes | 1.61x | 817 (787) | 82 (28) | 9 (0) |
+
+I had expected conversions and repairs in these checkpoints. They read at most 75 MB, so the pacing works. There were three other causes.
+
+1. **A rack fails with its spares.** A spare is one of the next two servers of the ring, which keeps the sets of holders few, and so is
+   usually in the holder's rack. A killed process resets its connections at once, so both had failed before the map arrived, and about 70% of the
+   data became three copies. A paused rack was not affected, because the map arrives before a put lags twice.
+
+   | Option | Result |
+   |---|---|
+   | The first spare is in another rack | Not built. One server per ring would take the whole rack's fragments |
+   | Wait for the map | Not built. It needs a timeout for the holder that only this client cannot reach |
+   | Move the fragment as if the map showed the failure (chosen) | `rack_failure_during_coded_writes` replicates writes in 12 of 12 seeds without it, and in 0 of 30 with it |
+
+   A pool with exactly ten racks has no unused one, and still replicates those writes.
+2. **The journal's zeros.** Each server preallocated 1 MiB at a time, which stops a disk of 1.6 MB/s for 0.65 s. A write needs 13 servers,
+   so small buffers were nearly always waiting for one of them. The step now shrinks while its write takes over 25 ms. This matters only for disks whose
+   buffered writes block, as those of this benchmark do. A small fixed step was rejected: on a real file system, one sync in 28 would change the file's length.
+3. **The map file.** Every server saves every changed row, and replaces the file after about one map's worth of them. That is 1.4 MB for each
+   server when a rack fails, or a fifth of this checkpoint. It does not grow with the checkpoint, and is not changed.
+
+## Puts with an old epoch
+
+A holder stored such a put and refused it, and the client renewed the receipt. On 49 machines, the 30 epochs of one replacement refused 103,000 requests
+for 48,000 puts. The refusal protected nothing: the primary compares each receipt with its own configuration, and the inventory's mark
+covers a late put. The holder now returns a receipt with the put's epoch, and the model lets any put be late. A client learns of the epoch from its commit, from a
+holder that is leaving, or from its poll after 250 ms. A receipt with the holder's epoch would also save the renewals in reconfigured groups, but a
+commit could then be older than its receipts, which the model does not cover.
+
+The refusals had also been the trigger of the scenario that detects a second encoding under one request ID. It now resets connections too.
+
+## The result
+
+The three changes were measured together, on another machine and not alternately. The first machine's host had withheld 13 to 37% as much time as the runs used,
+and the second one's 1% or less, so a part of each difference is the machine. The fall from 2.55x is not: that checkpoint had written twice the bytes.
+
+| Slowest checkpoint, to the quiet one | Before | After |
+|---|---|---|
+| Replacement, library clients | 1.34x | 1.32x |
+| Replacement, mounts | 1.85x | 1.12x |
+| A lost server, mounts | 1.84x | 1.20x |
+| A killed rack | 2.55x; stall of 3.2 s | 1.28, 1.45, 1.22x; stalls under 0.9 s |
+| A paused rack | 1.61x | Not measured |
+
+What remains is in the checkpoint in which the event starts. In the replacement's first trace, its disks wrote 6% more fragments, for those that moved, and
+97 MB of maps, which together add 12%. Its last second had under 15% of the disks busy, and activations took until 2.3 s after the event.

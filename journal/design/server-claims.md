@@ -65,8 +65,21 @@ up to 2 s each. By the code, two causes grow with the number of mounts. Both cha
 | The grantors were replaced whenever eight times as many mounts had opened the file | One replacement, at the eighth mount, to all servers | All servers from the start: each briefly shared file would cost 300 requests |
 | Any one of 1.8 million connections caused a replacement if it was silent for 4.5 s, or its server was briefly marked down | With eight or more grantors, a client tries for 20 s, or 2 s once the server is down | A probe by the leader, which is the busiest node. Replacing one grantor only: each mount writes to all regions, and the kernel queues its other ranks behind the first that waits |
 
+## Two writers of the same bytes could livelock
+
+An independent model tester saw single writes take up to 41 s on a loaded machine, while several mounts overwrote one range. No data was wrong.
+
+A write took one ticket for all of its requests, and a recall voids a ticket. A holder's request waits at the grantor until the holder's own recall has ended, so its ticket was always void
+when it had in turn recalled the other mount. It discarded the grant and asked again, by which time the other mount's waiting request had started the next recall.
+
+Each request now has its own ticket, like a first request. Ending the `Range` lease after some rounds was the alternative, but would slow all other writers of the file.
+
+In 40 seeds of `contended_claims`, the longest series of recalls without a returned write was 73 to 337 without `ClaimTicketRenewal`, and is 2 or 3 with it. My first scenario, with one fixed
+range and a timeout of 20 s, failed in none of 400 seeds. Presumably a holder must ask for further bytes to enter the cycle, and random delays end it after some time.
+
 ## What remains
 
-- `stat` asks every mount that has had claims, and a replacement of grantors waits for all of them.
+- `stat` asks every mount that has had claims, and a replacement of grantors waits for all of them. So does the lookup of an `open` after the first claims, which by the code
+  explains the slow opens [with 6,000 mounts](time-profile.md). A committed size would do for most callers, but a new mapping or `sendfile` would then miss returned writes.
 - ROMIO's data sieving reads before each write, so it never gets claims.
 - A recall sends the holder's whole buffer of the file if any of it lies in the range.

@@ -30,5 +30,5 @@ the pair as unreachable, and the rule for partitions excludes one of them. That 
 healthy one, but a faulty server soon is in several pairs. A coordinator does the same for a tail, only after 90 s, because
 its own corrupt tail gets another coordinator after 60 s.
 
-`server_that_rejects_records_is_excluded_instead_of_their_sender` is the expected failure: of a single pair, the rule excludes
-the higher ID. Always excluding the receiver would be wrong whenever the sender damages its records.
+`server_that_rejects_records_is_excluded_instead_of_their_sender` was an expected failure: of a single pair, the rule excluded
+the higher ID. It [now excludes the receiver](congestion.md#changes).

@@ -108,6 +108,33 @@ After the last checkpoint, `status` reported missing fragments. I did not find o
 | Epochs in a checkpoint | 22 to 75 of them refuse 255,000 to 458,000 requests. With slabs, 13 to 21% of the bytes then become three copies, and the slowest 1% of the writes take 7 to 21 s |
 | A slow server machine | In the replacement, one received 741 MiB after 90% of the mounts had finished. A put moves to a spare only after twice the time of its write's other puts |
 
+## The third table
+
+After the [changes for congestion](congestion.md) and [for a slow leader](slow-leader.md), and before puts survived an epoch. The sizes are the same, but a client machine has 4 vCPUs instead of 8.
+[The manual](../../docs/operators/scale.md#300-servers-and-6000-mounts) has the times. I did not alternate with the previous build, so I cannot say whether these changes or the smaller machines made
+a quiet checkpoint slower than in the second table (1.7 to 2.0 times plain TCP, against 1.4).
+
+| | File per rank, three runs | Slabs, three runs | 32 ranks, first run |
+|---|---|---|---|
+| Half of the mounts; 90% | 16 to 19 s; 23 to 28 s | 24 s, hung, 45 s; 25 s, hung, 46 s | 35 s; 44 s |
+| Epochs (second table: 22; 53) | 0, 0, 0 | 0, 0, 30 | 11 |
+| `report_links` (44,000 to 115,000) | 2,763, 648, 451 | 1,946, 34,880, 65,048 | 122,063 |
+| Relayed requests (23,000 to 101,000) | 288, 35, 3 | 274, 5,350, 6,150 | 1,920 |
+| Bytes with three copies (2%; 13%) | About 1% | 2 to 10% | 9% |
+
+- **Verdicts remain on starved hosts.** In the runs whose load I have, they fell on servers whose hosts withheld about half of their time. Some were `partitioned`, and healthy again 2 to 20 s later.
+- **With 32 ranks,** all 192,000 files were open after 12 s, where 116,000 took 50 s before. The leader's busiest thread was 24% busy, and the rest of the time went to the fragments.
+- **The metadata leader is still taken for a failed one.** With 128 ranks, a member began to serve as the leader eight times in 75 s, and twice around the second run with 32 ranks. The leader's tunnel used
+  nearly a whole core. I suspect that the members' own messages wait behind the clients'; I took no trace. Both checkpoints were stopped.
+- **One slab checkpoint hung** at 98%, without an epoch. Nothing was sent for 62 s, until the ranks were killed. `status` named one running mount, whose report the leader had awaited for 64 s.
+  The leader's counters show one replacement of the grantors from about 26 s. Its recall of all claims got 2,590 answers, and about 2,650 mounts then repeated `get_grantors`, which waits for the last one.
+  That mount was therefore most likely in `release_claims`: waiting for its lease guards, the lease lock, or its writes. I suspect a guard that was held by a call which itself waited for the new grantors, but found no such path.
+  The first table's stopped run may have been the same. The bytes that its verification missed were exactly those of the 143 machines whose ranks had been killed.
+
+The records after the first replacement exceeded the size that I could copy, and I erased them before I noticed. From one client machine, I know that slabs took 29 s in a replacement and
+files 26 s, and that its own verifications of those and of the first replacement passed. After a new start of the cluster, which followed the test of 1,000 servers, everything was slower, and ranks started up
+to 11 s late; I did not find out why. The manual's replacement on new connections, its stopped slabs in a replacement, and its power loss are from then. A third replacement with files was cut short by my time limit.
+
 ## Growth from 12 to 48 servers
 
 The first table's commit, with each server on its own machine of 2 vCPUs, and one client machine of 4 vCPUs with 20 mounts for each server. A mount has 2 ranks and
@@ -151,3 +178,5 @@ They ran on 50 machines, and the servers on 32, with 8 vCPUs each. This is one r
 | The longest one when 20 servers are replaced, in 9 epochs | 2.6 s | 1 s |
 
 A checkpoint of all those mounts did not run, because the harness's barrier could not name 1,000 servers. I have not profiled the stall.
+
+With the third table's build, the last mount took 27.7 s, and the longest writes in two replacements 7.5 s and 1.4 s.

@@ -30,9 +30,9 @@ Both runs fit into one turn. A longer writer spends 75 ms of every 375 ms unbuff
 | Goal | Reason |
 |---|---|
 | A save beside a dead or paused reader | That kernel ends `sendfile` and io_uring reads at its old size. Only a fence on every idle file would prevent that, and `FIONREAD` and `statx` would show the fence |
-| 16 ranks append to one log as fast as on MooseFS | Turns among appenders would do it, but a paused mount would then block the others, which `test_paused_appender_blocks_appends` forbids |
-| Reads beside an unrelated writable mapping | They take about twice as long. The mount must find each call's buffer before it replies |
-| Opens of files of over 64 KiB without commits; cached reads of immutable files | Built and reverted: [announced opens](announced-opens.md), [cached reads](cached-reads.md) |
-| 1,000 clients read one field | A repeated read comes from the server's page cache, but a coded block has one holder. Not measured |
+| 16 ranks append to one log as fast as on MooseFS | Turns among appenders would do it, but a paused mount would then block the others, which `test_paused_appender_blocks_appends` forbids. Without a lease, each append needs a size query, for which the leader asks every server |
+| Reads beside an unrelated writable mapping | They took 1.03, 1.28 and 1.79 times as long in three runs. The mount must find each call's buffer before it replies. It cannot limit that to the time of its own invalidations, because `mmap` and the page guard drop pages too |
+| Opens of files of over 64 KiB without commits | Built and reverted: [announced opens](announced-opens.md) |
+| 1,000 clients read one field | A repeated read comes from the server's page cache, but a coded block has one holder, and nothing spreads its reads |
 
 **Tests.** The scenario `readers_beside_writers`. Turns only choose when to demand a lease, so they have no safeguard.

@@ -11,7 +11,7 @@ use epochfs_protocol::metadata::{ClientStatus, ListClients, MetadataError, Metad
 use epochfs_protocol::{LeaderResponse, Method};
 use epochfs_transport::{Endpoint, ServiceClient};
 
-use crate::status::get_name_sort_key;
+use crate::status::view::get_name_sort_key;
 
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(5);
 /// For requests that wait for other nodes, and whose result a repeated attempt would not get sooner.
@@ -132,8 +132,18 @@ impl AdminClient {
     }
 
     /// Applies `changes` in one epoch, or with `is_dry_run` only reports their effect.
+    ///
+    /// It repeats the request after a transient refusal, for as long as a request waits for a leader.
     pub async fn change_servers(&self, changes: Vec<(String, ServerChange)>, is_dry_run: bool) -> Result<ChangeReport> {
-        let mut report = self.call_service(Service::Map, &ChangeServers { changes, is_dry_run }).await??;
+        let (request, start_time) = (ChangeServers { changes, is_dry_run }, tokio::time::Instant::now());
+        let mut report = loop {
+            match self.call_service(Service::Map, &request).await? {
+                Err(refusal) if refusal.is_transient() && start_time.elapsed() < self.timeout => {
+                    tokio::time::sleep(POLL_INTERVAL).await;
+                }
+                result => break result?,
+            }
+        };
         report.servers.sort_by_cached_key(|server| get_name_sort_key(&server.name));
         Ok(report)
     }

@@ -14,7 +14,7 @@ use epochfs_protocol::raft::GetMemberState;
 use epochfs_types::CredentialId;
 use futures::future::join_all;
 
-use crate::status::get_name_sort_key;
+use crate::status::view::get_name_sort_key;
 use crate::{AdminClient, Service};
 
 const HOLDER_TIMEOUT: Duration = Duration::from_secs(5);

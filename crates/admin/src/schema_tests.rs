@@ -3,7 +3,7 @@
 use epochfs_schema::Schema;
 use epochfs_types::FeatureVersion;
 
-use crate::survey::BackupSurvey;
+use crate::backup::survey::BackupSurvey;
 
 #[test]
 fn survey_of_a_backup_is_unchanged() {

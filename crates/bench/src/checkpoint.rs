@@ -68,6 +68,9 @@ pub struct Checkpoint {
     pub placement: Placement,
     /// Number of writers, on all machines together. It is positive.
     pub rank_count: u32,
+    /// Number of the ranks that verify slabs, if it differs from `rank_count`. It is positive.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub read_rank_count: Option<u32>,
     /// Bytes that each rank writes, on average.
     pub rank_bytes: u64,
     /// Bytes per write, which is positive. A rank's last record, and any irregular record, can be shorter.
@@ -81,7 +84,15 @@ impl Checkpoint {
         // JSON readers represent integers below 2^53 exactly.
         let seed = rand::random_range(0..1 << 48);
         let record_bytes = pattern.get_default_record_bytes();
-        Self { seed, pattern, placement: Placement::RoundRobin, rank_count, rank_bytes, record_bytes }
+        Self {
+            seed,
+            pattern,
+            placement: Placement::RoundRobin,
+            rank_count,
+            read_rank_count: None,
+            rank_bytes,
+            record_bytes,
+        }
     }
 
     /// Returns the directory of the files, relative to the target's directory.
@@ -92,6 +103,11 @@ impl Checkpoint {
     /// Returns the bytes of all ranks.
     pub fn get_total_bytes(&self) -> u64 {
         self.rank_bytes * u64::from(self.rank_count)
+    }
+
+    /// Returns the number of the ranks that verify the checkpoint.
+    pub fn get_read_rank_count(&self) -> u32 {
+        self.read_rank_count.unwrap_or(self.rank_count)
     }
 
     /// Returns the number of files.
@@ -165,7 +181,15 @@ impl Checkpoint {
                 let offset = start * rank_count + rank_index * (end - start);
                 offset..offset + (end - start)
             })),
-            Pattern::Slabs => Box::new(slabs::iter_slabs(self, rank)),
+            Pattern::Slabs => Box::new(slabs::iter_slabs(self, rank, self.rank_count)),
+        }
+    }
+
+    /// Returns the ranges that `rank` verifies, in order, without holes.
+    pub(crate) fn iter_verified_ranges(self, rank: u32) -> Box<dyn Iterator<Item = Range<u64>> + Send> {
+        match self.read_rank_count {
+            Some(rank_count) => Box::new(slabs::iter_slabs(self, rank, rank_count)),
+            None => self.iter_records(rank),
         }
     }
 

@@ -111,11 +111,11 @@ impl Rank {
         let path = self.checkpoint.get_file_path(file_index);
         let file = result.calls.time_call(Call::Open, self.file_system.open_file(&path, AccessMode::Read)).await?;
         let holes = self.checkpoint.list_holes();
-        for record in self.checkpoint.iter_records(self.index) {
+        for record in self.checkpoint.iter_verified_ranges(self.index) {
             self.verify_range(&file, file_index, &holes, record.clone(), result).await?;
             self.count_bytes(&record, result);
         }
-        for hole in holes.iter().skip(self.index as usize).step_by(self.checkpoint.rank_count as usize) {
+        for hole in holes.iter().skip(self.index as usize).step_by(self.checkpoint.get_read_rank_count() as usize) {
             self.verify_range(&file, file_index, &holes, hole.clone(), result).await?;
         }
         let size = self.checkpoint.get_file_size(file_index);

@@ -55,11 +55,11 @@ pub(crate) fn iter_variables(checkpoint: Checkpoint) -> impl Iterator<Item = Ran
     })
 }
 
-/// Returns the slabs of `rank`, in the order of their offsets. Rank 0 starts with the header.
-pub(crate) fn iter_slabs(checkpoint: Checkpoint, rank: u32) -> impl Iterator<Item = Range<u64>> {
+/// Returns the slabs of `rank` among `rank_count` ranks, in the order of their offsets. Rank 0 starts with the header.
+pub(crate) fn iter_slabs(checkpoint: Checkpoint, rank: u32, rank_count: u32) -> impl Iterator<Item = Range<u64>> {
     let slabs = iter_variables(checkpoint).map(move |variable| {
         let seed = compute_word(checkpoint.seed, !variable.start);
-        let slab = compute_part(seed, variable.end - variable.start, checkpoint.rank_count.into(), rank.into());
+        let slab = compute_part(seed, variable.end - variable.start, rank_count.into(), rank.into());
         variable.start + slab.start..variable.start + slab.end
     });
     (rank == 0).then(|| get_header(&checkpoint)).into_iter().chain(slabs).filter(|slab| !slab.is_empty())
@@ -82,9 +82,13 @@ mod tests {
 
     #[test]
     fn slabs_and_holes_cover_the_file_once() {
-        for (rank_count, rank_bytes) in [(1, 1), (7, 1), (3, 2_009), (16, 96 << 20), (501, 5_000_001)] {
-            let checkpoint = create_checkpoint(rank_count, rank_bytes);
-            let mut ranges = Vec::from_iter((0..rank_count).flat_map(|rank| iter_slabs(checkpoint, rank)));
+        let cases = [(1, 1), (7, 1), (3, 2_009), (16, 96 << 20), (501, 5_000_001)];
+        for ((rank_count, rank_bytes), read_rank_count) in
+            cases.into_iter().flat_map(|case| [(case, None), (case, Some(12))])
+        {
+            let checkpoint = Checkpoint { read_rank_count, ..create_checkpoint(rank_count, rank_bytes) };
+            let ranks = 0..checkpoint.get_read_rank_count();
+            let mut ranges = Vec::from_iter(ranks.flat_map(|rank| checkpoint.iter_verified_ranges(rank)));
             assert_eq!(ranges.iter().map(|slab| slab.end - slab.start).sum::<u64>(), checkpoint.get_total_bytes());
             ranges.extend(iter_holes(checkpoint));
             ranges.sort_by_key(|range| range.start);
@@ -96,7 +100,7 @@ mod tests {
     #[test]
     fn slabs_are_uneven_and_a_tenth_of_the_bytes_is_in_small_ones() {
         let checkpoint = create_checkpoint(768_000, 312_500_000);
-        let lengths = Vec::from_iter(iter_slabs(checkpoint, 400_000).map(|slab| slab.end - slab.start));
+        let lengths = Vec::from_iter(iter_slabs(checkpoint, 400_000, 768_000).map(|slab| slab.end - slab.start));
         let (small_lengths, large_lengths): (Vec<u64>, Vec<u64>) =
             lengths.iter().partition(|length| **length < 200_000);
         let small_percent = 100 * small_lengths.iter().sum::<u64>() / lengths.iter().sum::<u64>();

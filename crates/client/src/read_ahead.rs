@@ -24,8 +24,8 @@ pub(crate) struct ReadPlan {
     pub prefetch_end: u64,
     /// Later records of a strided stream to prefetch.
     pub records: Vec<Range<u64>>,
-    /// Whether the read belongs to a stream of separately fetched records.
-    pub is_strided: bool,
+    /// The record before that of the read, if it belongs to a stream of separately fetched records.
+    pub previous_record: Option<Range<u64>>,
     /// For a scan, the file offset from which to evict the data up to the read's end.
     pub consumed_offset: Option<u64>,
 }
@@ -102,7 +102,9 @@ impl ReadAhead {
         }
         self.strided_prefetch_end = records.last().map_or(self.strided_prefetch_end, |record| record.end);
         let is_scan = stride_count.saturating_mul(pattern.record_bytes) >= SCAN_THRESHOLD_BYTES;
-        Some(ReadPlan { prefetch_end: 0, records, is_strided: true, consumed_offset: is_scan.then_some(offset) })
+        let previous_offset = pattern.offset - pattern.stride_bytes;
+        let previous_record = Some(previous_offset..previous_offset + pattern.record_bytes);
+        Some(ReadPlan { prefetch_end: 0, records, previous_record, consumed_offset: is_scan.then_some(offset) })
     }
 }
 

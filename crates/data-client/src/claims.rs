@@ -13,7 +13,7 @@ use tokio::time::{Instant, timeout};
 
 use crate::StorageClient;
 use crate::client::{Destination, create_backoff};
-use crate::load::LaneKind;
+use crate::load::ChannelKind;
 
 /// It exceeds the time for which a grantor holds a request, and that after which a failed link gets a relay.
 const GRANTOR_TIMEOUT: Duration = Duration::from_millis(1500);
@@ -65,10 +65,10 @@ impl StorageClient {
         for attempt_count in 1.. {
             let map = self.shared.routing.get_map();
             let call = {
-                // On the lane of reads, it waits behind no payload of a write. A connection runs on the thread that opens it.
+                // On the channel of reads, it waits behind no payload of a write. A connection runs on the thread that opens it.
                 let executor = get_read_executor(server_id.0 as usize);
-                let (_runtime_context, lane) = (executor.enter(), LaneKind::Read.get_lanes().start);
-                self.start_call(Destination { map: &map, server_id }, lane, request, Payload::default())
+                let (_runtime_context, channel_index) = (executor.enter(), ChannelKind::Read.get_channels().start);
+                self.start_call(Destination { map: &map, server_id }, channel_index, request, Payload::default())
             };
             let Ok(mut call) = call else { break };
             match self.receive_reply(&mut call, GRANTOR_TIMEOUT).await {

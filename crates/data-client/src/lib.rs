@@ -8,13 +8,13 @@
 //! Invariant: the epoch of the cached map never decreases.
 
 mod allocation;
+mod channel_monitor;
+mod channel_state;
 mod claims;
 mod client;
 mod error;
 mod file_size;
 mod holes;
-mod lane;
-mod lane_monitor;
 mod link;
 mod link_monitor;
 mod load;

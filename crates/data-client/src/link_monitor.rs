@@ -1,8 +1,8 @@
 //! Checks the links whose servers are silent, and gives each a relay if only the direct path has failed.
 //!
 //! A server that reports its queue is not silent. A silent one is usually dead, and a relay does not help with that.
-//! A link therefore gets one only if the relay
-//! has reached the server while a direct probe had no answer. See `journal/design/partial-partitions.md`.
+//! A link therefore gets one only if the relay has reached the server while a direct probe had no answer. Both waits
+//! are longer in a congested network. See `journal/design/partial-partitions.md` and `journal/design/congestion.md`.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -36,6 +36,13 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
 /// Time that the direct probe gets after a relay has reached the server, which may just have resumed.
 const DIRECT_GRACE_TIME: Duration = Duration::from_secs(1);
+/// It also gets this multiple of the relay's time, because it needs as many round trips through the server's queues.
+const DIRECT_PROBE_FACTOR: u32 = 4;
+/// Late replies on this many links show a congested network, and not a faulty link or server.
+const LATE_LINK_COUNT: usize = 3;
+/// The congestion delay is this multiple of the lateness that those links have reached, up to a limit.
+const CONGESTION_FACTOR: u32 = 4;
+const MAX_CONGESTION_DELAY: Duration = Duration::from_secs(10);
 /// Upper limit of the relays that one check tries.
 const MAX_RELAY_CANDIDATE_COUNT: usize = 3;
 /// Larger than a jumbo frame, and too small to wait for a server's receive budget.
@@ -49,16 +56,29 @@ pub(crate) struct LinkMonitor {
     /// Must be signalled after the start of each call. An idle client has no timer.
     pub call_started: Notify,
     path_changed: Notify,
+    congestion_delay: Mutex<Duration>,
 }
 
 impl LinkMonitor {
     pub fn new(endpoint: Endpoint, routing: Arc<Routing>) -> Self {
-        let (links, call_started, path_changed) = Default::default();
-        Self { endpoint, routing, links, call_started, path_changed }
+        let (links, call_started, path_changed, congestion_delay) = Default::default();
+        Self { endpoint, routing, links, call_started, path_changed, congestion_delay }
     }
 
     pub fn get_link(&self, server_id: ServerId) -> Arc<Link> {
         self.links.lock().entry(server_id).or_default().clone()
+    }
+
+    /// Returns the further time for which a silence is normal, because several links have had late replies.
+    pub fn get_congestion_delay(&self) -> Duration {
+        *self.congestion_delay.lock()
+    }
+
+    fn update_congestion_delay(&self) {
+        let mut delays = Vec::from_iter(self.links.lock().values().map(|link| link.get_lateness()));
+        delays.sort_unstable();
+        let lateness = delays.into_iter().nth_back(LATE_LINK_COUNT - 1).unwrap_or_default();
+        *self.congestion_delay.lock() = (CONGESTION_FACTOR * lateness).min(MAX_CONGESTION_DELAY);
     }
 
     /// Starts the checks that are due, the most overdue one first.
@@ -73,6 +93,7 @@ impl LinkMonitor {
                     }
                 }
                 () = sleep_until(next_time) => {
+                    self.update_congestion_delay();
                     let due_time = Instant::now() - LATENESS_FACTOR * next_time.elapsed().min(CHECK_INTERVAL);
                     if let Some((server_id, link)) = self.find_due_link(due_time, !checks.is_empty()) {
                         link.start_check();
@@ -100,9 +121,10 @@ impl LinkMonitor {
             deadline.is_some_and(|deadline| links[&server_id].postpone_check(deadline))
         };
         let check_times = links.iter().filter_map(|(server_id, link)| Some((link.get_check_time()?, *server_id)));
-        let (_, server_id) =
+        // A queue is recorded even during the congestion delay, so that it does not count as lateness.
+        let (check_time, server_id) =
             check_times.filter(|&(time, server_id)| time <= due_time && !is_queued(time, server_id)).min()?;
-        Some((server_id, links[&server_id].clone()))
+        (check_time + self.get_congestion_delay() <= due_time).then(|| (server_id, links[&server_id].clone()))
     }
 
     /// Returns whether the link was direct, and stays so.
@@ -114,7 +136,11 @@ impl LinkMonitor {
             return false;
         };
         tracing::debug!(server.name, "checking a silent link");
+        let start_time = Instant::now();
         let path = self.find_path(server_id, &server.address, link.get_relay_id()).await;
+        if path == Path::Direct {
+            link.record_probe_answer(start_time);
+        }
         let (server_name, address) = (server.name, server.address);
         match link.finish_check(path) {
             None => return path == Path::Direct,
@@ -143,10 +169,14 @@ impl LinkMonitor {
         };
         let probe_by_relay = async {
             sleep(PROBE_INTERVAL).await;
-            sleep(channel.get_timeout_extension()).await;
-            let relay_id = self.find_relay(&endpoint, &probe, current_relay_id).await;
-            sleep(DIRECT_GRACE_TIME).await;
-            relay_id.map_or(Path::None, Path::Relay)
+            let extension = channel.get_timeout_extension();
+            sleep(extension).await;
+            let relay = self.find_relay(&endpoint, &probe, current_relay_id).await;
+            sleep(DIRECT_GRACE_TIME + relay.map_or(Duration::ZERO, |(_, delay)| DIRECT_PROBE_FACTOR * delay)).await;
+            sleep(self.get_congestion_delay()).await;
+            // The connection may have been accepted only after the start of the relays' probes.
+            sleep(channel.get_timeout_extension().saturating_sub(extension)).await;
+            relay.map_or(Path::None, |(relay_id, _)| Path::Relay(relay_id))
         };
         tokio::select! {
             biased;
@@ -155,18 +185,20 @@ impl LinkMonitor {
         }
     }
 
-    /// Returns the first candidate that reaches the server of `probe`.
+    /// Returns the first candidate that reaches the server of `probe`, and the time that this took.
     async fn find_relay(
         &self,
         endpoint: &Endpoint,
         probe: &ProbeServer,
         current_relay_id: Option<ServerId>,
-    ) -> Option<ServerId> {
+    ) -> Option<(ServerId, Duration)> {
         let probes = FuturesUnordered::new();
         for (position, (relay_id, address)) in (0..).zip(self.select_relays(probe.server_id, current_relay_id)) {
             probes.push(async move {
                 sleep(position * PROBE_INTERVAL).await;
-                (endpoint.get_channel(&address, 0).call(probe, PROBE_TIMEOUT).await == Ok(true)).then_some(relay_id)
+                let start_time = Instant::now();
+                let result = endpoint.get_channel(&address, 0).call(probe, PROBE_TIMEOUT).await;
+                (result == Ok(true)).then(|| (relay_id, start_time.elapsed()))
             });
         }
         probes.filter_map(std::future::ready).next().await
@@ -228,5 +260,31 @@ impl StorageClient {
         let newer_map = self.shared.routing.wait_until(Duration::ZERO, |new_map| new_map.epoch > map.epoch);
         tokio::time::timeout(CHECK_INTERVAL, newer_map).await.ok();
         false
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use epochfs_protocol::Role;
+    use epochfs_transport::Authority;
+    use epochfs_types::ClusterId;
+    use tokio::time::advance;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn late_replies_on_three_links_delay_the_checks_for_a_while() {
+        let credentials = Authority::generate(ClusterId(1)).unwrap().issue_credentials(Role::Client).unwrap();
+        let endpoint = Endpoint::new(credentials, Default::default());
+        let monitor = LinkMonitor::new(endpoint.clone(), Arc::new(Routing::new(endpoint)));
+        let mut delay_seconds = Vec::new();
+        for (index, milliseconds) in (0..).zip([900, 5000, 3000, 2000, 4000, 40_000]) {
+            let start_time = Instant::now();
+            advance(Duration::from_millis(milliseconds)).await;
+            monitor.get_link(ServerId(index)).record_probe_answer(start_time);
+            monitor.update_congestion_delay();
+            delay_seconds.push(monitor.get_congestion_delay().as_secs());
+        }
+        assert_eq!(delay_seconds, [0, 0, 0, 8, 10, 0]);
     }
 }

@@ -10,14 +10,14 @@ use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 use tokio::time::Instant;
 
-use crate::lane::{Lane, MIN_BACKLOG_BYTES, RequestStage};
+use crate::channel_state::{ChannelState, MIN_BACKLOG_BYTES, RequestStage};
 use crate::payload_window::PayloadWindow;
 
 /// Upper limit of the connections to one server that carry writes.
-const WRITE_LANE_COUNT: u8 = 4;
-pub(crate) const LANE_COUNT: usize = WRITE_LANE_COUNT as usize + 2;
+const WRITE_CHANNEL_COUNT: u8 = 4;
+pub(crate) const CHANNEL_COUNT: usize = WRITE_CHANNEL_COUNT as usize + 2;
 /// A further connection is used only while the earlier ones have this much in flight, so light clients need one.
-const LANE_SPILL_BYTES: u64 = 4 << 20;
+const CHANNEL_SPILL_BYTES: u64 = 4 << 20;
 /// Upper limit of the unacknowledged payload bytes to one server. An epoch change wastes at most these.
 const WRITE_WINDOW_BYTES: u32 = 32 << 20;
 /// Upper limit of the bytes of the fragments that one holder has not confirmed.
@@ -31,32 +31,32 @@ const BACKFILL_MEMORY: Duration = Duration::from_secs(10);
 /// Time for which readers decode instead of asking a holder that was silent.
 const SLOW_HOLDER_MEMORY: Duration = Duration::from_secs(2);
 
-/// What a lane carries.
+/// What a channel carries.
 #[derive(Clone, Copy)]
-pub(crate) enum LaneKind {
+pub(crate) enum ChannelKind {
     /// Replicated writes, commits and renewals.
     Write,
-    /// A read on another lane would wait until the server has received the payloads before it.
+    /// A read on another channel would wait until the server has received the payloads before it.
     Read,
     /// Fragments, behind which commits must not wait.
     Put,
 }
 
-impl LaneKind {
-    pub fn get_lanes(self) -> Range<u8> {
+impl ChannelKind {
+    pub fn get_channels(self) -> Range<u8> {
         match self {
-            Self::Write => 0..WRITE_LANE_COUNT,
-            Self::Read => WRITE_LANE_COUNT..WRITE_LANE_COUNT + 1,
-            Self::Put => WRITE_LANE_COUNT + 1..WRITE_LANE_COUNT + 2,
+            Self::Write => 0..WRITE_CHANNEL_COUNT,
+            Self::Read => WRITE_CHANNEL_COUNT..WRITE_CHANNEL_COUNT + 1,
+            Self::Put => WRITE_CHANNEL_COUNT + 1..WRITE_CHANNEL_COUNT + 2,
         }
     }
 }
 
 /// The requests in flight to one server.
 pub(crate) struct ServerLoad {
-    lanes: Mutex<[Lane; LANE_COUNT]>,
-    /// Publishes [`Lane::get_repeated_indexes`].
-    repeated_indexes: watch::Sender<[Range<u64>; LANE_COUNT]>,
+    channels: Mutex<[ChannelState; CHANNEL_COUNT]>,
+    /// Publishes [`ChannelState::get_repeated_indexes`].
+    repeated_indexes: watch::Sender<[Range<u64>; CHANNEL_COUNT]>,
     put_window: PayloadWindow,
     /// The bytes of the unconfirmed puts, including those that wait for the window.
     put_backlog_bytes: AtomicU64,
@@ -69,9 +69,9 @@ pub(crate) struct ServerLoad {
 }
 
 /// Counts a request toward its server's load until it is dropped.
-pub(crate) struct LaneReservation {
+pub(crate) struct ChannelReservation {
     load: Arc<ServerLoad>,
-    pub lane: u8,
+    pub channel_index: u8,
     request_index: u64,
     pub is_answered: bool,
 }
@@ -91,7 +91,7 @@ impl Drop for PendingPut {
 impl Default for ServerLoad {
     fn default() -> Self {
         Self {
-            lanes: Mutex::new(std::array::from_fn(|_| Lane::new(Instant::now()))),
+            channels: Mutex::new(std::array::from_fn(|_| ChannelState::new(Instant::now()))),
             repeated_indexes: watch::Sender::default(),
             put_window: PayloadWindow::new(PUT_WINDOW_BYTES),
             put_backlog_bytes: AtomicU64::new(0),
@@ -107,7 +107,7 @@ impl ServerLoad {
     /// Returns the bytes that a read would compete with.
     pub fn estimate_load_bytes(&self) -> u64 {
         let is_backfilling = self.backfill_time.lock().is_some_and(|time| time.elapsed() < BACKFILL_MEMORY);
-        self.lanes.lock().iter().map(Lane::get_backlog_bytes).sum::<u64>()
+        self.channels.lock().iter().map(ChannelState::get_backlog_bytes).sum::<u64>()
             + u64::from(is_backfilling) * BACKFILL_LOAD_BYTES
     }
 
@@ -144,12 +144,12 @@ impl ServerLoad {
 
     /// Returns the time since which puts have waited without any reply.
     pub fn get_put_silence_start_time(&self) -> Option<Instant> {
-        self.lanes.lock()[usize::from(LaneKind::Put.get_lanes().start)].get_silence_start_time()
+        self.channels.lock()[usize::from(ChannelKind::Put.get_channels().start)].get_silence_start_time()
     }
 
     /// Returns the window of puts, or for any other `kind` that of writes.
-    pub fn get_window(&self, kind: LaneKind) -> &PayloadWindow {
-        if matches!(kind, LaneKind::Put) { &self.put_window } else { &self.write_window }
+    pub fn get_window(&self, kind: ChannelKind) -> &PayloadWindow {
+        if matches!(kind, ChannelKind::Put) { &self.put_window } else { &self.write_window }
     }
 
     /// Waits, in call order, until a truncation in `group_count` groups fits in the window.
@@ -158,66 +158,72 @@ impl ServerLoad {
     }
 
     /// Chooses the connection for a request that transfers `byte_count` bytes.
-    pub fn reserve_lane(self: &Arc<Self>, kind: LaneKind, byte_count: u64) -> LaneReservation {
-        let mut lanes = self.lanes.lock();
-        let get_rank = |lane: &u8| lanes[usize::from(*lane)].get_current_backlog_bytes() / LANE_SPILL_BYTES;
-        let lane = kind.get_lanes().min_by_key(get_rank).expect("every kind has a lane");
-        let request_index = lanes[usize::from(lane)].add_request(byte_count, Instant::now());
-        LaneReservation { load: self.clone(), lane, request_index, is_answered: false }
+    pub fn reserve_channel(self: &Arc<Self>, kind: ChannelKind, byte_count: u64) -> ChannelReservation {
+        let mut channels = self.channels.lock();
+        let get_rank = |channel_index: &u8| {
+            channels[usize::from(*channel_index)].get_current_backlog_bytes() / CHANNEL_SPILL_BYTES
+        };
+        let channel_index = kind.get_channels().min_by_key(get_rank).expect("every kind has a channel");
+        let request_index = channels[usize::from(channel_index)].add_request(byte_count, Instant::now());
+        ChannelReservation { load: self.clone(), channel_index, request_index, is_answered: false }
     }
 
-    /// Returns whether a lane of writes or puts needs the checks of `lane_monitor`.
+    /// Returns whether a channel of writes or puts needs the checks of `channel_monitor`.
     pub fn needs_checks(&self) -> bool {
-        self.has_payload_lane(Lane::needs_checks)
+        self.has_payload_channel(ChannelState::needs_checks)
     }
 
     /// Returns whether a write or put waits on a retired connection.
     pub fn has_retired_request(&self) -> bool {
-        self.has_payload_lane(Lane::has_retired_request)
+        self.has_payload_channel(ChannelState::has_retired_request)
     }
 
-    fn has_payload_lane(&self, predicate: impl Fn(&Lane) -> bool) -> bool {
-        let lanes = self.lanes.lock();
-        LaneKind::Write.get_lanes().chain(LaneKind::Put.get_lanes()).any(|lane| predicate(&lanes[usize::from(lane)]))
+    fn has_payload_channel(&self, predicate: impl Fn(&ChannelState) -> bool) -> bool {
+        let channels = self.channels.lock();
+        ChannelKind::Write
+            .get_channels()
+            .chain(ChannelKind::Put.get_channels())
+            .any(|channel_index| predicate(&channels[usize::from(channel_index)]))
     }
 
     /// Returns whether a payload waits on a connection that is not retired.
     pub fn has_current_payload(&self) -> bool {
-        self.has_payload_lane(|lane| lane.get_current_backlog_bytes() > 0)
+        self.has_payload_channel(|state| state.get_current_backlog_bytes() > 0)
     }
 
     /// Applies `update`, and wakes the requests that it has moved.
-    pub fn update_lane<T>(&self, lane: u8, update: impl FnOnce(&mut Lane) -> T) -> T {
-        let state = &mut self.lanes.lock()[usize::from(lane)];
+    pub fn update_channel<T>(&self, channel_index: u8, update: impl FnOnce(&mut ChannelState) -> T) -> T {
+        let state = &mut self.channels.lock()[usize::from(channel_index)];
         let old_indexes = state.get_repeated_indexes();
         let result = update(state);
         if state.get_repeated_indexes() != old_indexes {
-            self.repeated_indexes.send_modify(|indexes| indexes[usize::from(lane)] = state.get_repeated_indexes());
+            self.repeated_indexes
+                .send_modify(|indexes| indexes[usize::from(channel_index)] = state.get_repeated_indexes());
         }
         result
     }
 }
 
-impl LaneReservation {
-    /// Returns whether the request is on the lane's current connection, and that has at least [`MIN_BACKLOG_BYTES`].
+impl ChannelReservation {
+    /// Returns whether the request is on the channel's current connection, and that has at least [`MIN_BACKLOG_BYTES`].
     pub fn is_in_current_backlog(&self) -> bool {
-        let lane = &self.load.lanes.lock()[usize::from(self.lane)];
-        self.request_index >= lane.get_repeated_indexes().end && lane.get_current_backlog_bytes() >= MIN_BACKLOG_BYTES
+        let state = &self.load.channels.lock()[usize::from(self.channel_index)];
+        self.request_index >= state.get_repeated_indexes().end && state.get_current_backlog_bytes() >= MIN_BACKLOG_BYTES
     }
 
     /// Waits until the request has a later stage than `stage`, and returns it.
     pub async fn wait_for_next_stage(&self, stage: RequestStage) -> RequestStage {
-        let get_stage = |indexes: &[Range<u64>; LANE_COUNT]| {
-            RequestStage::from_index(self.request_index, &indexes[usize::from(self.lane)])
+        let get_stage = |indexes: &[Range<u64>; CHANNEL_COUNT]| {
+            RequestStage::from_index(self.request_index, &indexes[usize::from(self.channel_index)])
         };
         let mut receiver = self.load.repeated_indexes.subscribe();
         get_stage(&receiver.wait_for(|indexes| get_stage(indexes) > stage).await.expect("self keeps the sender"))
     }
 }
 
-impl Drop for LaneReservation {
+impl Drop for ChannelReservation {
     fn drop(&mut self) {
-        self.load.lanes.lock()[usize::from(self.lane)].remove_request(
+        self.load.channels.lock()[usize::from(self.channel_index)].remove_request(
             self.request_index,
             self.is_answered,
             Instant::now(),
@@ -230,12 +236,13 @@ mod tests {
     use super::*;
 
     #[test]
-    fn second_lane_is_used_only_under_load() {
+    fn second_channel_is_used_only_under_load() {
         let load = Arc::new(ServerLoad::default());
-        let reservations: Vec<_> = (0..3).map(|_| load.reserve_lane(LaneKind::Write, LANE_SPILL_BYTES / 2)).collect();
-        assert_eq!(Vec::from_iter(reservations.iter().map(|reservation| reservation.lane)), [0, 0, 1]);
-        assert_eq!(load.reserve_lane(LaneKind::Read, 1).lane, WRITE_LANE_COUNT);
+        let reservations: Vec<_> =
+            (0..3).map(|_| load.reserve_channel(ChannelKind::Write, CHANNEL_SPILL_BYTES / 2)).collect();
+        assert_eq!(Vec::from_iter(reservations.iter().map(|reservation| reservation.channel_index)), [0, 0, 1]);
+        assert_eq!(load.reserve_channel(ChannelKind::Read, 1).channel_index, WRITE_CHANNEL_COUNT);
         drop(reservations);
-        assert_eq!((load.estimate_load_bytes(), load.reserve_lane(LaneKind::Write, 1).lane), (0, 0));
+        assert_eq!((load.estimate_load_bytes(), load.reserve_channel(ChannelKind::Write, 1).channel_index), (0, 0));
     }
 }

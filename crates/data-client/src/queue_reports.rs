@@ -8,7 +8,7 @@ use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::Instant;
 
 use crate::StorageClient;
-use crate::load::{LANE_COUNT, LaneKind};
+use crate::load::{CHANNEL_COUNT, ChannelKind};
 use crate::routing::Routing;
 
 /// Time for which an overloaded holder can fail to report, before writes without a spare are replicated.
@@ -19,24 +19,28 @@ fn is_handshaking(channel: &Channel) -> bool {
 }
 
 impl Routing {
-    /// Returns the direct channel of `lane`, if the map has the server.
-    pub fn find_channel(&self, server_id: ServerId, lane: u8) -> Option<Channel> {
-        Some(self.endpoint.get_channel(&self.get_map().servers.get(&server_id)?.address, lane))
+    /// Returns the direct channel of `channel_index`, if the map has the server.
+    pub fn find_channel(&self, server_id: ServerId, channel_index: u8) -> Option<Channel> {
+        Some(self.endpoint.get_channel(&self.get_map().servers.get(&server_id)?.address, channel_index))
     }
 
-    /// Returns the first valid report on one of `lanes`.
-    pub fn find_queue_report(&self, server_id: ServerId, lanes: impl IntoIterator<Item = u8>) -> Option<QueueReport> {
-        lanes.into_iter().find_map(|lane| self.find_channel(server_id, lane)?.find_queue_report())
+    /// Returns the first valid report on one of `channels`.
+    pub fn find_queue_report(
+        &self,
+        server_id: ServerId,
+        channels: impl IntoIterator<Item = u8>,
+    ) -> Option<QueueReport> {
+        channels.into_iter().find_map(|channel_index| self.find_channel(server_id, channel_index)?.find_queue_report())
     }
 
-    /// Returns whether the connection of `lane` works, or is in its server's queue of handshakes.
-    pub fn is_lane_queued(&self, server_id: ServerId, lane: u8) -> bool {
-        self.find_channel(server_id, lane)
+    /// Returns whether the connection of `channel_index` works, or is in its server's queue of handshakes.
+    pub fn is_channel_queued(&self, server_id: ServerId, channel_index: u8) -> bool {
+        self.find_channel(server_id, channel_index)
             .is_some_and(|channel| channel.find_queue_deadline().is_some() || is_handshaking(&channel))
     }
 
     fn iter_channels(&self, server_id: ServerId) -> impl Iterator<Item = Channel> {
-        (0..LANE_COUNT as u8).rev().filter_map(move |lane| self.find_channel(server_id, lane))
+        (0..CHANNEL_COUNT as u8).rev().filter_map(move |channel_index| self.find_channel(server_id, channel_index))
     }
 
     /// Returns a time until which a queue explains the silence of a server.
@@ -56,9 +60,9 @@ impl Routing {
 
     /// Returns whether a payload of this client is in a queue that advances.
     pub fn has_advancing_queue(&self) -> bool {
-        let lanes = [LaneKind::Put, LaneKind::Write].map(|kind| kind.get_lanes().start);
+        let channels = [ChannelKind::Put, ChannelKind::Write].map(|kind| kind.get_channels().start);
         let is_advancing =
-            |server_id| self.find_queue_report(server_id, lanes).is_some_and(|report| report.is_advancing);
+            |server_id| self.find_queue_report(server_id, channels).is_some_and(|report| report.is_advancing);
         self.get_map().servers.keys().copied().any(is_advancing)
     }
 }
@@ -67,22 +71,22 @@ impl StorageClient {
     /// Waits, in call order, until a payload of `byte_count` bytes fits in the window of `kind` and in the server's grant.
     pub(crate) async fn acquire_window(
         &self,
-        (server_id, kind): (ServerId, LaneKind),
+        (server_id, kind): (ServerId, ChannelKind),
         byte_count: u64,
     ) -> Option<OwnedSemaphorePermit> {
         let find_grant_bytes =
-            || self.shared.routing.find_queue_report(server_id, [kind.get_lanes().start])?.grant_bytes;
+            || self.shared.routing.find_queue_report(server_id, [kind.get_channels().start])?.grant_bytes;
         self.get_load(server_id).get_window(kind).acquire_permit(byte_count, find_grant_bytes).await
     }
 
     /// Returns the time at which a put that `holder_id` has not answered by `deadline` makes its write replicated.
     ///
-    /// Three copies would add to the load of a holder that is merely busy, so the write waits for that one.
+    /// Three copies would add to the load of a holder or a network that is merely busy, so the write waits for those.
     pub(crate) fn extend_put_deadline(&self, holder_id: ServerId, deadline: Instant) -> Instant {
-        let Some(channel) = self.shared.routing.find_channel(holder_id, LaneKind::Put.get_lanes().start) else {
+        let Some(channel) = self.shared.routing.find_channel(holder_id, ChannelKind::Put.get_channels().start) else {
             return deadline;
         };
         let report_deadline = channel.get_advance_expiry_time().map_or(deadline, |time| time + LATE_REPORT_TIME);
-        report_deadline.max(deadline + channel.get_timeout_extension())
+        report_deadline.max(deadline + channel.get_timeout_extension()) + self.shared.links.get_congestion_delay()
     }
 }

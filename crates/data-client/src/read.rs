@@ -29,7 +29,7 @@ use self::selection::{Piece, Selection};
 use crate::client::{Destination, REPLY_TIMEOUT, create_backoff};
 use crate::error::Failure;
 use crate::link::LinkCall;
-use crate::load::{LaneKind, LaneReservation};
+use crate::load::{ChannelKind, ChannelReservation};
 use crate::{CodedReadError, DataError, StorageClient};
 
 /// A read without a reply for this long is also sent to the next member, once it has the client's `hedge_turn`.
@@ -303,7 +303,7 @@ impl StorageClient {
             observed_size,
         };
         let load = self.get_load(destination.server_id);
-        let reservation = load.reserve_lane(LaneKind::Read, length);
+        let reservation = load.reserve_channel(ChannelKind::Read, length);
         let mut call = self.start_read_call(destination, &reservation, &request)?;
         let Reply { response, payload } =
             self.receive_read_reply(destination.server_id, &reservation, &mut call).await?;
@@ -321,26 +321,26 @@ impl StorageClient {
     async fn receive_read_reply<T, M: Relayable<Response = Result<T, Refusal>>>(
         &self,
         server_id: ServerId,
-        reservation: &LaneReservation,
+        reservation: &ChannelReservation,
         call: &mut LinkCall<M>,
     ) -> Result<Reply<T>, Failure> {
         tokio::select! {
             biased;
             reply = self.receive_reply(call, REPLY_TIMEOUT) => reply,
-            never = self.shared.lanes.monitor_read(server_id, reservation) => match never {},
+            never = self.shared.channels.monitor_read(server_id, reservation) => match never {},
         }
     }
 
     fn start_read_call<M: Relayable>(
         &self,
         destination: Destination<'_>,
-        reservation: &LaneReservation,
+        reservation: &ChannelReservation,
         request: &M,
     ) -> Result<LinkCall<M>, Failure> {
         // A connection runs on the thread on which it is opened.
         let executor = get_read_executor(destination.server_id.0 as usize);
         let _runtime_context = executor.enter();
-        self.start_call(destination, reservation.lane, request, Payload::default())
+        self.start_call(destination, reservation.channel_index, request, Payload::default())
     }
 }
 

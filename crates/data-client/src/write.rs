@@ -31,7 +31,7 @@ pub use self::range_lock::RangeLock;
 use self::retry::{Retry, RetryState};
 use crate::client::{Destination, REPLY_TIMEOUT, create_backoff};
 use crate::error::Failure;
-use crate::load::LaneKind;
+use crate::load::ChannelKind;
 use crate::routing::get_route;
 use crate::{DataError, StorageClient};
 
@@ -401,7 +401,7 @@ impl<O: FnMut(WriteEvent)> WriteTask<'_, O> {
             (None, None) => (self.write.content.clone(), self.write.chunks.iter().cloned().collect()),
         };
         let server_id = route.members[0];
-        let window = client.acquire_window((server_id, LaneKind::Write), payload.len() as u64).await;
+        let window = client.acquire_window((server_id, ChannelKind::Write), payload.len() as u64).await;
         let (shared, group) = (self.shared, self.write.group);
         let build_request = |destination: Destination<'_>| {
             // The epoch may have risen during the wait for the window. The map must still name this primary.
@@ -425,7 +425,8 @@ impl<O: FnMut(WriteEvent)> WriteTask<'_, O> {
             })
         };
         let discard_count = *shared.discard_count.read();
-        let (mut stage, mut call) = client.send_on_lane((server_id, LaneKind::Write), payload, build_request).await?;
+        let (mut stage, mut call) =
+            client.send_on_channel((server_id, ChannelKind::Write), payload, build_request).await?;
         drop(window);
         match shared.discard_count.read() {
             current_count if *current_count == discard_count => self.record_acknowledgement(),

@@ -120,16 +120,21 @@ impl AttributeCache {
             self.forget_lookup(thread_id);
             return Some(attributes);
         }
-        let is_usable = |entry: &(Attributes, Instant)| entry.0.inode_id == inode_id && is_valid(entry);
-        let [looked_up_file, created_file] =
-            [&self.looked_up_files, &self.created_files].map(|table| table.lock().remove(&thread_id).filter(is_usable));
-        let file = looked_up_file.filter(|_| open_count == 0);
-        let entry = file.or(created_file.filter(|_| open_count == 1));
-        let attributes = entry.map(|(attributes, _)| attributes).or_else(|| self.find_directory(inode_id))?;
-        let call = inspector.find_system_call(thread_id)?;
-        if created_file.is_some() && looked_up_file.is_none() && call.is_creating_open() {
+        let is_requested = |entry: &(Attributes, Instant)| entry.0.inode_id == inode_id;
+        let [looked_up_file, created_file] = [&self.looked_up_files, &self.created_files]
+            .map(|table| table.lock().remove(&thread_id).filter(is_requested));
+        // On a busy machine, the check can follow the create by more than `ATTRIBUTE_LIFETIME`.
+        if !self.has_seen_check_after_create()
+            && created_file.is_some()
+            && looked_up_file.is_none()
+            && inspector.find_system_call(thread_id).is_some_and(|call| call.is_creating_open())
+        {
             self.has_seen_check_after_create.store(true, Ordering::Relaxed);
         }
+        let file = looked_up_file.filter(|entry| open_count == 0 && is_valid(entry));
+        let entry = file.or(created_file.filter(|entry| open_count == 1 && is_valid(entry)));
+        let attributes = entry.map(|(attributes, _)| attributes).or_else(|| self.find_directory(inode_id))?;
+        let call = inspector.find_system_call(thread_id)?;
         (call.only_checks_permissions() || (file.is_some() && call.is_stat_by_path())).then_some(attributes)
     }
 }

@@ -7,9 +7,10 @@
 //! predecessor                                    successor
 //! version, descriptors, Offer  --------------->  connects to the cluster
 //!                              <---------------  Introduction
+//! UpdateInodes, repeatedly     --------------->  fills its tables of the kernel's inodes
 //! Prepare                      --------------->  opens the files
 //!                              <---------------  PREPARED
-//! pauses; if that fails, continues at Prepare
+//! pauses; if that fails, continues at UpdateInodes
 //! TakeOver                     --------------->  opens the remaining files, copies their locks
 //!                              <---------------  COMMITTED
 //!                                                ends the watchdog, has the kernel resend the held requests
@@ -21,11 +22,13 @@
 
 mod channel;
 pub(crate) mod encodings;
+mod inode_tables;
 mod pause;
 mod predecessor;
 mod reader_pause;
 mod snapshot;
 mod successor;
+mod tracked_table;
 
 use std::ffi::OsString;
 use std::io;
@@ -36,10 +39,12 @@ use epochfs_client::metadata::InodeId;
 use epochfs_types::SessionId;
 use serde::{Deserialize, Serialize};
 
+use self::inode_tables::InodeChanges;
 pub(crate) use self::predecessor::HandoverService;
 pub(crate) use self::reader_pause::ReaderPause;
 use self::snapshot::MountSnapshot;
 pub use self::successor::Predecessor;
+pub(crate) use self::tracked_table::{TableChanges, TrackedTable};
 use crate::connection::Handshake;
 
 /// Upper limit of the pause that a successor can ask for. It leaves half of a session's lease.
@@ -103,6 +108,7 @@ pub(crate) struct FileReference {
 
 #[derive(Serialize, Deserialize)]
 enum Instruction {
+    UpdateInodes(InodeChanges),
     Prepare(Vec<FileReference>),
     TakeOver(Box<MountSnapshot>),
     Refuse(Obstacle),
@@ -119,4 +125,21 @@ fn read_namespace_ids() -> Vec<u64> {
 pub(crate) fn is_thread_of_this_process(thread_id: u32) -> bool {
     // SAFETY: the call has no pointer argument, and the signal 0 has no effect.
     thread_id != 0 && unsafe { libc::syscall(libc::SYS_tgkill, std::process::id(), thread_id, 0) } == 0
+}
+
+#[cfg(test)]
+mod tests {
+    use epochfs_schema::Schema;
+    use epochfs_types::FeatureVersion;
+
+    use super::*;
+
+    #[test]
+    fn messages_of_version_4_are_unchanged() {
+        Schema::new(FeatureVersion::V4)
+            .add_type::<Offer>("offer")
+            .add_type::<Introduction>("introduction")
+            .add_type::<Instruction>("instruction")
+            .assert_compatible("fixtures/handover-4.schema");
+    }
 }

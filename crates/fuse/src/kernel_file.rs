@@ -25,7 +25,7 @@ use tokio::sync::{RwLock, RwLockReadGuard, oneshot};
 use tokio::task::AbortHandle;
 
 use self::direct_raise::DirectRaise;
-pub use self::handover::KernelFilesSnapshot;
+pub use self::handover::{KernelFileEntry, KernelFilesSnapshot, ReceivedFiles};
 pub use self::own_descriptors::OWN_HANDLE;
 pub use self::pages::KernelCache;
 pub use self::probe::build_probe_time;

@@ -9,10 +9,10 @@ use std::time::SystemTime;
 use epochfs_client::Error;
 use epochfs_client::metadata::MetadataError;
 use fuser::{FileAttr, FileType, INodeNo, SetAttr, TimeOrNow};
-use parking_lot::Mutex;
-use rustc_hash::FxHashMap;
+use parking_lot::{Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
 
+use crate::handover::TrackedTable;
 use crate::kernel_nodes::NodeEntry;
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -25,19 +25,15 @@ pub struct KernelInode {
     entry: Option<NodeEntry>,
 }
 
-pub type KernelInodeTable = FxHashMap<INodeNo, KernelInode>;
+pub type KernelInodeTable = TrackedTable<INodeNo, KernelInode>;
 
 /// The kernel's inodes, except regular files.
 #[derive(Default)]
 pub struct KernelInodes(Mutex<KernelInodeTable>);
 
 impl KernelInodes {
-    pub fn take_snapshot(&self) -> KernelInodeTable {
-        self.0.lock().clone()
-    }
-
-    pub fn restore_snapshot(&self, table: KernelInodeTable) {
-        *self.0.lock() = table;
+    pub fn lock_table(&self) -> MutexGuard<'_, KernelInodeTable> {
+        self.0.lock()
     }
 
     /// Call it before each entry reply. Returns the former entry of a directory that had another parent.

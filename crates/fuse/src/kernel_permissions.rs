@@ -10,12 +10,12 @@ use std::time::SystemTime;
 
 use epochfs_client::metadata::{AclId, AclIds, Permissions};
 use fuser::{FileAttr, INodeNo, Request};
-use parking_lot::Mutex;
-use rustc_hash::FxHashMap;
+use parking_lot::{Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
 
 use crate::access_checks::SET_GROUP_ID_BIT;
 use crate::caller::Caller;
+use crate::handover::TrackedTable;
 use crate::replies::KernelAttributes;
 
 /// What is known of the permissions with which the kernel has permitted a request of a user other than 0.
@@ -98,7 +98,7 @@ impl InodePermissions {
     }
 }
 
-pub type PermissionTable = FxHashMap<INodeNo, InodePermissions>;
+pub type PermissionTable = TrackedTable<INodeNo, InodePermissions>;
 
 /// Each `record_` method must be called before its reply is sent.
 pub struct KernelPermissions(Mutex<PermissionTable>);
@@ -107,7 +107,9 @@ impl Default for KernelPermissions {
     fn default() -> Self {
         let root =
             InodePermissions { lookup_count: 1, ..InodePermissions::new(INITIAL_PERMISSIONS, Adoption::Pending) };
-        Self(Mutex::new(FxHashMap::from_iter([(INodeNo::ROOT, root)])))
+        let mut table = PermissionTable::default();
+        table.entry(INodeNo::ROOT).insert_entry(root);
+        Self(Mutex::new(table))
     }
 }
 
@@ -116,12 +118,8 @@ fn get_permissions(attributes: &FileAttr) -> Permissions {
 }
 
 impl KernelPermissions {
-    pub fn take_snapshot(&self) -> PermissionTable {
-        self.0.lock().clone()
-    }
-
-    pub fn restore_snapshot(&self, table: PermissionTable) {
-        *self.0.lock() = table;
+    pub fn lock_table(&self) -> MutexGuard<'_, PermissionTable> {
+        self.0.lock()
     }
 
     /// Records the reply to a lookup or a create.

@@ -14,8 +14,12 @@ use rustc_hash::{FxBuildHasher, FxHashMap};
 
 use crate::caller::{PathCall, SystemCall};
 
-/// Results that their call has not used, because it failed earlier, are dropped after this time.
+/// Results that their call has not used, because it failed earlier, are dropped this long after their arrival.
 const RESULT_LIFETIME: Duration = Duration::from_secs(1);
+/// The lifetime of the missing name that a call will create, which the commit checks again. The call can wait long for
+/// the directory's lock, and a query under that lock would make the results of all calls behind it expire too.
+const CREATED_NAME_LIFETIME: Duration = Duration::from_secs(60);
+/// A table of this size drops its expired entries before it grows.
 const CLEANUP_THREAD_COUNT: usize = 1024;
 const NAME_VERSION_COUNT: usize = 16_384;
 
@@ -23,6 +27,8 @@ const NAME_VERSION_COUNT: usize = 16_384;
 pub struct Prefetch {
     call: PathCall,
     start_time: Instant,
+    /// When `results` arrived.
+    arrival_time: Instant,
     /// The directory of the first name.
     parent_id: InodeId,
     /// Each name with its version at `start_time`.
@@ -32,6 +38,17 @@ pub struct Prefetch {
 }
 
 impl Prefetch {
+    fn new(call: PathCall, parent_id: InodeId, names: VecDeque<(Name, u64)>) -> Self {
+        let start_time = Instant::now();
+        Self { call, start_time, arrival_time: start_time, parent_id, names, results: VecDeque::new() }
+    }
+
+    fn is_valid(&self, now: Instant) -> bool {
+        let is_created_name =
+            self.call.system_call.is_creating_open() && self.names.len() == 1 && self.results == [None];
+        now < self.arrival_time + if is_created_name { CREATED_NAME_LIFETIME } else { RESULT_LIFETIME }
+    }
+
     pub fn list_names(&self) -> Vec<Name> {
         self.names.iter().map(|(name, _)| name.clone()).collect()
     }
@@ -71,9 +88,8 @@ impl PathPrefetcher {
     /// Returns the call of `thread_id` and the start of its prefetch, if its next lookup is a prefetched one in `directory_id`.
     pub fn find_waiting_call(&self, thread_id: u32, directory_id: InodeId) -> Option<(SystemCall, Instant)> {
         let prefetches = self.prefetches_by_thread_id.lock();
-        let Prefetch { call, start_time, parent_id, .. } = prefetches.get(&thread_id)?;
-        (*parent_id == directory_id && start_time.elapsed() < RESULT_LIFETIME)
-            .then_some((call.system_call, *start_time))
+        let prefetch @ Prefetch { call, start_time, parent_id, .. } = prefetches.get(&thread_id)?;
+        (*parent_id == directory_id && prefetch.is_valid(Instant::now())).then_some((call.system_call, *start_time))
     }
 
     /// Returns the lookups to send, if the path of `call` continues after `name`.
@@ -85,13 +101,7 @@ impl PathPrefetcher {
             .take_while(|name| **name != b".." && name.len() <= MAX_NAME_BYTES)
             .map(|name| (name.to_vec(), self.get_version(name).load(Ordering::SeqCst)))
             .collect();
-        (names.len() > 1).then(|| Prefetch {
-            call,
-            start_time: Instant::now(),
-            parent_id,
-            names,
-            results: VecDeque::new(),
-        })
+        (names.len() > 1).then(|| Prefetch::new(call, parent_id, names))
     }
 
     /// Returns the last name of the path of `call`, if that is its only lookup and can be one in `directory_id`.
@@ -114,7 +124,7 @@ impl PathPrefetcher {
             return None;
         }
         let names = [b".", name].map(|name| (name.to_vec(), self.get_version(name).load(Ordering::SeqCst))).into();
-        Some(Prefetch { call, start_time: Instant::now(), parent_id: directory_id, names, results: VecDeque::new() })
+        Some(Prefetch::new(call, directory_id, names))
     }
 
     /// Returns the result of the first name, if `results` has one, and stores the others.
@@ -124,7 +134,7 @@ impl PathPrefetcher {
         prefetch: Prefetch,
         results: Vec<Option<Attributes>>,
     ) -> Option<Option<Attributes>> {
-        self.advance_prefetch(thread_id, Prefetch { results: results.into(), ..prefetch })
+        self.advance_prefetch(thread_id, Prefetch { results: results.into(), arrival_time: Instant::now(), ..prefetch })
     }
 
     /// Returns the prefetched result of a lookup by `thread_id`, which is in `call`.
@@ -141,7 +151,7 @@ impl PathPrefetcher {
         let (next_name, version) = prefetch.names.front()?;
         let is_usable = (Some(&prefetch.call), prefetch.parent_id, next_name.as_slice()) == (call, parent_id, name)
             && *version == self.get_version(name).load(Ordering::SeqCst)
-            && prefetch.start_time.elapsed() < RESULT_LIFETIME;
+            && prefetch.is_valid(Instant::now());
         if is_usable { self.advance_prefetch(thread_id, prefetch) } else { None }
     }
 
@@ -149,8 +159,9 @@ impl PathPrefetcher {
         let result = prefetch.pop_result()?;
         if !prefetch.results.is_empty() {
             let mut prefetches = self.prefetches_by_thread_id.lock();
-            if prefetches.len() >= CLEANUP_THREAD_COUNT {
-                prefetches.retain(|_, prefetch| prefetch.start_time.elapsed() < RESULT_LIFETIME);
+            if prefetches.len() >= CLEANUP_THREAD_COUNT.max(prefetches.capacity()) {
+                let now = Instant::now();
+                prefetches.retain(|_, prefetch| prefetch.is_valid(now));
             }
             prefetches.insert(thread_id, prefetch);
         }
@@ -186,6 +197,7 @@ mod tests {
         contents: None,
         has_writers: false,
         is_immutable: false,
+        has_immutable_flag: false,
         quota_id: None,
         acl_ids: epochfs_client::metadata::AclIds { access: None, default: None },
         allocation: epochfs_client::metadata::Allocation { start_offset: 0, end_offset: 0, unwritten_bytes: 0 },
@@ -227,6 +239,21 @@ mod tests {
         assert_eq!([find_call(8, DIRECTORY.inode_id), find_call(THREAD_ID, InodeId::ROOT)], [None, None]);
         prefetcher.take_result(THREAD_ID, Some(&call), DIRECTORY.inode_id, b"file");
         assert_eq!(find_call(THREAD_ID, DIRECTORY.inode_id), None);
+    }
+
+    #[test]
+    fn only_the_missing_name_of_a_create_outlasts_a_long_wait() {
+        let is_valid_after_wait = |flags: i32, names: &[&str], result| {
+            let mut call = PathCall::new("");
+            call.system_call.arguments[2] = flags as u64;
+            let names = names.iter().map(|name| (Name::from(*name), 0)).collect();
+            let prefetch = Prefetch { results: [result].into(), ..Prefetch::new(call, InodeId::ROOT, names) };
+            prefetch.is_valid(prefetch.arrival_time + RESULT_LIFETIME)
+        };
+        assert!(is_valid_after_wait(libc::O_CREAT, &["file"], None));
+        assert!(!is_valid_after_wait(libc::O_CREAT, &["file"], Some(DIRECTORY)));
+        assert!(!is_valid_after_wait(libc::O_CREAT, &["job", "file"], None));
+        assert!(!is_valid_after_wait(libc::O_RDONLY, &["file"], None));
     }
 
     #[test]

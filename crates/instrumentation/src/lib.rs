@@ -27,6 +27,8 @@ pub enum Safeguard {
     DrainReservation,
     /// A write in flight moves each fragment whose holder drains or fails, and stays coded.
     HolderReplacement,
+    /// A write without a spare moves the fragment of an unreachable holder to another failure domain, and stays coded.
+    UnreachableHolderMove,
     /// Conversions that are not urgent wait while any server's backfill makes progress.
     BackfillBeforeConversion,
     /// Background work stops waiting for client writes that do not pause.
@@ -75,6 +77,8 @@ pub enum Safeguard {
     CommitFence,
     /// A client waits for a server that reports its queue, and opens no other connection to it.
     QueueReport,
+    /// A server keeps sending heartbeats while the reply to one is late.
+    PipelinedHeartbeats,
     /// A client sends new fragments to spares instead of a holder that is far behind the others.
     SlowHolderRelief,
     /// A primary copies the descriptors of its gaps before it releases, converts or reports.
@@ -193,6 +197,8 @@ pub enum Safeguard {
     ClaimRecall,
     /// A client discards a grant that a recall may have overtaken.
     ClaimTicket,
+    /// A recall voids only the grant of a request that was sent before it.
+    ClaimTicketRenewal,
     /// A server grants no claim in a table that it has forgotten.
     ClaimTableIdentity,
     /// A file gets other grantors only after all sessions have saved their writes and dropped their claims.
@@ -251,8 +257,14 @@ pub enum Safeguard {
     LostWriteRecord,
     /// Requests cannot change a committed checkpoint.
     CheckpointSeal,
+    /// A file stays immutable while a handle pins its flag.
+    FlagPin,
     /// A purge first has every session report its reads.
     AccessCollection,
+    /// A purge uses only a time on which the metadata members agree.
+    ClockComparison,
+    /// A purge counts a time that a wrong clock can have stamped as the end of that error.
+    UnreliableTimeRange,
     /// The credits of uncommitted writes count against the limits of a quota.
     HeldQuotaCredit,
     /// The servers withhold the unused part of a tree's reservation.

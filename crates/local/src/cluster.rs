@@ -28,6 +28,8 @@ const ADD_TIMEOUT: Duration = Duration::from_secs(60);
 const ADD_RETRY_INTERVAL: Duration = Duration::from_millis(250);
 const MIN_WORKER_THREADS: usize = 2;
 const MAX_WORKER_THREADS: usize = 8;
+/// A mount gets this many if the mounts then have at most half of the cores. More gained nothing.
+const MOUNT_WORKER_THREADS: usize = 4;
 
 /// One row of `epochfs local list`.
 #[derive(Clone, Debug, Serialize)]
@@ -394,7 +396,14 @@ fn compute_worker_threads(manifest: &Manifest, role: LocalRole) -> usize {
         LocalRole::Map | LocalRole::Metadata => 4,
         _ => manifest.iter_role(LocalRole::Storage).count() + manifest.iter_role(LocalRole::Mount).count(),
     };
-    core_count.div_ceil(sharing_count).clamp(MIN_WORKER_THREADS, MAX_WORKER_THREADS)
+    let thread_count = core_count.div_ceil(sharing_count).clamp(MIN_WORKER_THREADS, MAX_WORKER_THREADS);
+    match role {
+        // The mounts together need as much CPU time as all servers, however many those are.
+        LocalRole::Mount => {
+            thread_count.max((core_count / 2 / manifest.iter_role(role).count().max(1)).min(MOUNT_WORKER_THREADS))
+        }
+        _ => thread_count,
+    }
 }
 
 /// When this process exits, the kernel sends `SIGHUP` to each process group that it leaves with a stopped member.

@@ -2,19 +2,17 @@
 //!
 //! Its members can still have a majority after a pause or a partition. Only the storage servers know of the restore.
 
-use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::time::Duration;
 
-use epochfs_map::{ClusterMap, RESTORE_MARGIN};
+use epochfs_map::quorums::{has_restore_between, is_restore_quorum};
 use epochfs_protocol::LeaderResponse;
-use epochfs_types::{Epoch, REPLICA_COUNT, Revision, ServerId};
+use epochfs_types::{Epoch, REPLICA_COUNT, Revision};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::service::Service;
-use crate::state::list_missing_witnesses;
 
 const EPOCH_POLL_INTERVAL: Duration = Duration::from_millis(750);
 const REVISION_POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -31,21 +29,12 @@ pub struct ReportedRevision {
     pub time: Instant,
 }
 
-/// Returns whether every restore of `map` needs an answer from one of `server_ids`.
-fn is_restore_quorum(map: &ClusterMap, server_ids: &BTreeSet<ServerId>) -> bool {
-    let servers = server_ids.iter().filter_map(|server_id| map.servers.get(server_id));
-    servers.filter(|server| server.is_in_service() && server.down_since.is_none()).count() >= REPLICA_COUNT
-        || !list_missing_witnesses(map, false, |server_id, _| !server_ids.contains(&server_id)).is_empty()
-        // No server is left whose answer a restore would need.
-        || list_missing_witnesses(map, false, |_, _| false).is_empty()
-}
-
 impl Service {
     /// Stops this member if `server_epoch` shows a restore that its service has not made.
     ///
     /// The restored service may still run, and the two would take the servers from each other.
     pub async fn check_replacement(&self, server_epoch: Epoch) -> LeaderResponse<()> {
-        let is_restored = || server_epoch.0 > self.get_view().state.map.epoch.0 + u64::from(RESTORE_MARGIN / 2);
+        let is_restored = || has_restore_between(self.get_view().state.map.epoch.0, server_epoch.0);
         if is_restored() && self.node.confirm_leadership().await.map(|_| is_restored())? {
             self.replacement_found.notify_one();
             return Err(self.node.get_not_leader());

@@ -7,6 +7,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
+use epochfs_map::quorums::list_missing_witnesses;
 use epochfs_protocol::LeaderResponse;
 use epochfs_protocol::admin::{AdminRefusal, ContinueWithoutServers, Diagnosis, DiagnosisKind};
 use epochfs_protocol::map::{GetRevision, HEARTBEAT_INTERVAL};
@@ -14,7 +15,7 @@ use futures::future::join_all;
 use tokio::time::{sleep, timeout};
 
 use crate::service::Service;
-use crate::state::{describe_log_skip, list_missing_witnesses};
+use crate::state::describe_log_skip;
 use crate::text::join_names;
 
 /// Time in which a server that runs finds a leader.

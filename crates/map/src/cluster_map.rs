@@ -1,6 +1,6 @@
 //! The map that the map service commits and the storage servers follow.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, SystemTime};
 
 use epochfs_types::{Epoch, FeatureVersion, GroupIndex, Incarnation, LogPosition, Revision, ServerId, SessionId};
@@ -8,10 +8,6 @@ use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 
 use crate::{CodingSettings, CredentialTable, Group, Route, RoutingDelta, RoutingServer};
-
-/// What a restore adds to the epoch, the revision and the next server ID. It exceeds what the lost service can have
-/// issued without any server seeing it.
-pub const RESTORE_MARGIN: u32 = 1_000_000;
 
 /// The administrative state of a storage server.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -198,6 +194,12 @@ pub struct MapDelta {
 }
 
 impl ClusterMap {
+    /// Returns the servers that are members of any group.
+    pub fn list_group_members(&self) -> BTreeSet<ServerId> {
+        let configurations = self.groups.iter().flat_map(|group| &group.configuration);
+        configurations.flat_map(|active| active.members).map(|member| member.server_id).collect()
+    }
+
     /// Returns whether the server `name` is removed, and has a revoked credential. Any valid one is then its successor's.
     pub fn is_removal_finished(&self, name: &str) -> bool {
         self.servers.values().all(|server| server.name != name || server.state == ServerState::Lost)

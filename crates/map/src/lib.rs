@@ -8,13 +8,12 @@ mod credentials;
 mod group;
 mod placement;
 mod planner;
+pub mod quorums;
 mod repair_reserve;
 mod routing;
 mod spares;
 
-pub use cluster_map::{
-    ClusterMap, Exclusion, Maintenance, MapDelta, MigrationSettings, RESTORE_MARGIN, Server, ServerState,
-};
+pub use cluster_map::{ClusterMap, Exclusion, Maintenance, MapDelta, MigrationSettings, Server, ServerState};
 pub use coding::{CodingSettings, HolderPlacement, WidthLimit};
 pub use credentials::{Credential, CredentialKind, CredentialTable, Revocation};
 pub use group::{

@@ -10,6 +10,7 @@
 //!
 //! [`epochfs_protocol::metadata`] states the protocol.
 
+mod clock_probe;
 mod leader;
 mod metrics;
 mod namespace_record;

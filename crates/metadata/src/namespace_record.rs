@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use epochfs_map::RESTORE_MARGIN;
+use epochfs_map::quorums::has_restore_between;
 use epochfs_protocol::map::HEARTBEAT_INTERVAL;
 use epochfs_protocol::metadata::ATTEMPT_TIMEOUT;
 use epochfs_protocol::namespace::{
@@ -30,7 +30,7 @@ const MAX_REFRESH_AGE: Duration = Duration::from_secs(20);
 
 /// Returns whether a restore of the map lies between `earlier` and `later`.
 fn is_superseded(earlier: &NamespaceRecord, later: &NamespaceRecord) -> bool {
-    later.revision.0.saturating_sub(earlier.revision.0) > u64::from(RESTORE_MARGIN / 2)
+    has_restore_between(earlier.revision.0, later.revision.0)
 }
 
 pub struct RecordFollower {

@@ -13,6 +13,7 @@ use futures::FutureExt;
 use prometheus_client::metrics::histogram::Histogram;
 use tokio::time::Instant;
 
+use crate::clock_probe::add_clock_probe;
 use crate::leader::{Leader, LeaseScope, RequestError, RequestResult};
 use crate::service::Service;
 use crate::state::Applied;
@@ -26,6 +27,7 @@ struct Routes<'a> {
 /// Adds every method of the service to `router`.
 pub fn add_routes(service: &Arc<Service>, router: &mut Router) {
     add_witness_probe(service, router);
+    add_clock_probe(router);
     let mut routes = Routes { service, router };
     routes.add_session_methods();
     routes.add_query_methods();

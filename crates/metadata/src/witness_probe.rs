@@ -34,7 +34,7 @@ pub async fn probe_followers(service: &Service) -> bool {
     let addresses = service.raft.get_not_leader().member_addresses;
     let probes = FuturesUnordered::new();
     for address in addresses.iter().filter(|address| **address != service.options.raft.address) {
-        let channel = service.endpoint.get_channel(address, ServiceClient::LANE);
+        let channel = service.endpoint.get_channel(address, ServiceClient::CHANNEL);
         probes.push(async move { channel.call(&ProbeMapService, 2 * PROBE_TIMEOUT).await.unwrap_or(false) });
     }
     probes.any(std::future::ready).await

@@ -57,6 +57,21 @@ pub struct SetMaintenance {
 #[error("{0}")]
 pub struct AdminRefusal(pub String);
 
+impl AdminRefusal {
+    /// The released wire format has only the text, so its end marks a transient refusal.
+    const TRANSIENT_SUFFIX: &str = " Nothing was changed; retry.";
+
+    /// Creates a refusal whose `reason` ends without an operator's action.
+    pub fn create_transient(reason: String) -> Self {
+        Self(reason + Self::TRANSIENT_SUFFIX)
+    }
+
+    /// Returns whether the caller should repeat the request.
+    pub fn is_transient(&self) -> bool {
+        self.0.ends_with(Self::TRANSIENT_SUFFIX)
+    }
+}
+
 /// Returns the state of the cluster, as of a time after the request arrived.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetStatus;

@@ -173,6 +173,6 @@ impl NamespaceQuorums {
 
     /// Returns whether `unfenced_count` of `server_ids` are too few to confirm the namespace.
     pub fn has_fenced_majority(&self, unfenced_count: usize) -> bool {
-        unfenced_count <= self.min_server_count / 2
+        epochfs_map::quorums::excludes_majority(unfenced_count, self.min_server_count)
     }
 }

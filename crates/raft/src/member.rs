@@ -1,36 +1,28 @@
-//! One running member: its leadership, and its handlers for the requests of other members.
+//! What every part of a running member uses: openraft, the stores, the leadership and the state of the recovery.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use epochfs_protocol::{LeaderResponse, Method, NotLeader};
+use epochfs_protocol::{LeaderResponse, NotLeader};
 use epochfs_runtime::record_coverage;
-use epochfs_transport::{Endpoint, Router};
+use epochfs_transport::Endpoint;
 use futures::future::join_all;
-use openraft::ServerState;
 use openraft::async_runtime::WatchReceiver;
-use openraft::raft::{AppendEntriesRequest, SnapshotResponse, TransferLeaderRequest, VoteResponse};
+use openraft::{Instant, ServerState};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use crate::Options;
-use crate::continuation::AwaitedMembers;
-use crate::database::run_storage_operation;
-use crate::incarnations::Incarnations;
-use crate::log_store::LogStore;
-use crate::messages::{
-    Addressed, AppendReply, Describe, Description, FenceMembers, InstallSnapshot, PeerError, PeerResult, RequestVote,
-    SendChunk,
-};
-use crate::network::HEARTBEAT_LANE;
-use crate::recovery::Recovery;
-use crate::reserve::DiskWithReserve;
-use crate::snapshot::IncomingSnapshot;
-use crate::space::{ReportFull, SpaceState};
-use crate::state_store::StateStore;
-use crate::types::{Raft, RaftMetrics, Snapshot, TypeConfig, Vote};
-use crate::witness::WitnessState;
+use crate::log::identity_record::record_identity;
+use crate::log::store::LogStore;
+use crate::peer::messages::{Describe, Description, PeerError, PeerResult};
+use crate::peer::network::HEARTBEAT_CHANNEL;
+use crate::recovery::state::Recovery;
+use crate::state::store::StateStore;
+use crate::storage::reserve::DiskWithReserve;
+use crate::types::{LogId, MemberId, RaftMetrics, StoredMembership, TypeConfig, Vote};
+
+pub(crate) type Raft = openraft::Raft<TypeConfig, StateStore>;
 
 /// Least time between two checks of openraft's metrics, which change several times for each entry.
 pub(crate) const METRICS_INTERVAL: Duration = Duration::from_millis(2);
@@ -42,24 +34,12 @@ pub(crate) struct Member {
     pub log: LogStore,
     pub store: StateStore,
     pub disk: Arc<DiskWithReserve>,
-    pub space: SpaceState,
     pub endpoint: Endpoint,
     pub recovery: Mutex<Recovery>,
-    /// See [`Description::has_shutdown_record`].
-    pub has_shutdown_record: AtomicBool,
-    pub awaited_members: Mutex<AwaitedMembers>,
-    pub witness_state: WitnessState,
-    /// When a Raft request for another member ID last arrived, and its sender's address.
-    pub foreign_request: Mutex<Option<(tokio::time::Instant, String)>>,
     /// The reason why the member must stop.
     pub failure: watch::Sender<Option<String>>,
-    /// The sender of the last Raft request. It may have joined after the end of this member's log.
-    pub last_sender_address: Mutex<Option<String>>,
     /// See [`crate::RaftNode::watch_leadership`].
     pub leadership: watch::Sender<Option<u64>>,
-    /// Held during a change of the members.
-    pub membership_lock: tokio::sync::Mutex<()>,
-    pub incoming_snapshot: tokio::sync::Mutex<Option<IncomingSnapshot>>,
 }
 
 impl Member {
@@ -121,10 +101,9 @@ impl Member {
     }
 
     pub fn describe(&self) -> Description {
-        // Recovery changes these values in the opposite order.
-        let is_recovered = *self.recovery.lock() == Recovery::Finished;
+        // The lock keeps the recovery from advancing while the log is read.
+        let recovery = self.recovery.lock();
         let incarnations = self.log.get_incarnations();
-        let has_shutdown_record = self.has_shutdown_record.load(Ordering::SeqCst);
         let (vote, last_log_id) = self.log.get_position();
         Description {
             service_name: self.service_name.to_owned(),
@@ -133,8 +112,8 @@ impl Member {
             vote,
             last_log_id,
             membership: self.read_metrics(|metrics| (*metrics.membership_config).clone()),
-            is_recovered,
-            has_shutdown_record,
+            is_recovered: recovery.is_finished(),
+            has_shutdown_record: recovery.has_shutdown_record(),
             incarnations,
             fences: self.log.get_fences(),
             is_stalled: self.log.is_stalled(),
@@ -144,7 +123,7 @@ impl Member {
 
     /// Returns the description of the node at `address`, if it answers.
     pub async fn fetch_description(&self, address: &str) -> Option<Description> {
-        let channel = self.endpoint.get_channel(address, HEARTBEAT_LANE);
+        let channel = self.endpoint.get_channel(address, HEARTBEAT_CHANNEL);
         channel.call(&Describe, self.options.get_silence_timeout() / 2).await.ok()
     }
 
@@ -155,132 +134,45 @@ impl Member {
         descriptions.into_iter().map(|description| description.filter(is_same_service)).collect()
     }
 
-    pub fn add_peer_handlers(self: &Arc<Self>, router: &mut Router) {
-        let member = self.clone();
-        router.add_method(move |_: Describe| std::future::ready(member.describe()));
-        let member = self.clone();
-        router.add_method(move |request: FenceMembers| member.clone().handle_fence(request));
-        let member = self.clone();
-        router.add_method(move |request: Incarnations| member.clone().handle_incarnations(request));
-        let member = self.clone();
-        router.add_method(move |ReportFull(member_id)| {
-            member.space.report_times.lock().insert(member_id, tokio::time::Instant::now());
-            std::future::ready(())
-        });
-        self.add_peer_handler(router, Self::handle_append);
-        self.add_peer_handler(router, |member, message: Addressed<TransferLeaderRequest<TypeConfig>>| async move {
-            // The request starts an election.
-            if *member.recovery.lock() != Recovery::Finished {
-                return Err(PeerError::Recovering);
-            }
-            member.raft.handle_transfer_leader(message.request).await.map_err(PeerError::from_failure)
-        });
-        self.add_peer_handler(router, Self::handle_vote);
-        self.add_peer_handler(router, Self::handle_confirmation);
-        self.add_peer_handler(router, Self::handle_chunk);
-        self.add_peer_handler(router, Self::handle_installation);
+    pub fn get_membership(&self) -> Arc<StoredMembership> {
+        self.read_metrics(|metrics| metrics.membership_config.clone())
     }
 
-    fn add_peer_handler<R, T, F>(self: &Arc<Self>, router: &mut Router, handler: fn(Arc<Self>, Addressed<R>) -> F)
-    where
-        R: Send + 'static,
-        Addressed<R>: Method<Response = PeerResult<T>>,
-        F: Future<Output = PeerResult<T>> + Send + 'static,
-    {
-        let member = self.clone();
-        router.add_method(move |message: Addressed<R>| {
-            let member = member.clone();
-            async move {
-                if message.member_id != member.log.member_id {
-                    *member.foreign_request.lock() = Some((tokio::time::Instant::now(), message.sender_address));
-                    return Err(PeerError::WrongMember);
-                }
-                *member.last_sender_address.lock() = Some(message.sender_address.clone());
-                if *member.recovery.lock() == Recovery::Surveying {
-                    return Err(PeerError::Recovering);
-                }
-                handler(member, message).await
-            }
-        });
+    pub fn is_reachable(&self, member_id: MemberId) -> bool {
+        let reply_time = self.read_metrics(|metrics| *metrics.heartbeat.as_ref()?.get(&member_id)?);
+        member_id == self.log.member_id
+            || reply_time.is_some_and(|time| time.elapsed() < self.options.get_silence_timeout())
     }
 
-    async fn handle_append(
-        self: Arc<Self>,
-        message: Addressed<AppendEntriesRequest<TypeConfig>>,
-    ) -> PeerResult<AppendReply> {
-        let AppendEntriesRequest { vote, prev_log_id, ref entries, .. } = message.request;
-        self.check_leader_log(vote, prev_log_id.into_iter().chain(entries.iter().map(|entry| entry.log_id)))?;
-        let has_entries = !entries.is_empty();
-        let handler = async { self.raft.append_entries(message.request).await.map_err(PeerError::from_failure) };
-        match self.run_unless_fenced(vote, &message.sender_address, handler).await {
-            // A leader steps down only for a higher vote. This one names no member, which could take it for its own.
-            Err(PeerError::Fenced) => Ok(AppendReply::HigherVote(Vote::new(vote.leader_id.term.saturating_add(1), 0))),
-            Ok(Ok(log_id)) if has_entries => {
-                // A transfer that its sender has given up would keep the state database from reusing pages.
-                drop(self.incoming_snapshot.try_lock().map(|mut snapshot| snapshot.take()));
-                Ok(AppendReply::Accepted(log_id))
-            }
-            result => result.map(Into::into),
-        }
+    /// Returns whether a majority has answered this leader recently. A sole voter sends no heartbeats.
+    pub fn has_quorum(&self, metrics: &RaftMetrics) -> bool {
+        metrics.membership_config.voter_ids().eq([metrics.id])
+            || metrics.last_quorum_acked.is_some_and(|time| time.elapsed() < self.options.get_silence_timeout())
     }
 
-    async fn handle_vote(self: Arc<Self>, message: Addressed<RequestVote>) -> PeerResult<VoteResponse<TypeConfig>> {
-        let RequestVote { request, is_pre_vote } = message.request;
-        if !self.recovery.lock().permits_vote(request.last_log_id) {
-            record_coverage("raft: vote withheld");
-            return Err(PeerError::Recovering);
-        }
-        let vote = request.vote;
-        let handler = async {
-            let response = if is_pre_vote { self.raft.pre_vote(request).await } else { self.raft.vote(request).await };
-            response.map_err(PeerError::from_failure)
+    /// Stops this member if the leader with `vote`, whose log has `log_ids`, lacks an entry that is committed here.
+    ///
+    /// The state cannot undo that entry. It happens after the service has continued without this member.
+    pub fn check_leader_log(&self, vote: Vote, mut log_ids: impl Iterator<Item = LogId>) -> PeerResult<()> {
+        let Some(committed) = self.read_metrics(|metrics| metrics.local_committed) else { return Ok(()) };
+        // Within one log, IDs are ordered as their indexes are.
+        let Some(log_id) = log_ids.find(|id| id.cmp(&committed) != id.index.cmp(&committed.index)) else {
+            return Ok(());
         };
-        self.run_unless_fenced(vote, &message.sender_address, handler).await
+        if self.log.get_position().0.is_some_and(|own_vote| own_vote.leader_id > vote.leader_id) {
+            return Ok(());
+        }
+        record_coverage("raft: diverged member stopped");
+        let message = format!(
+            "it has committed entry {committed}, which conflicts with the leader's entry {log_id}, because the service \
+             has continued without it. Move its directory away and start it; it then copies the others' state"
+        );
+        self.failure.send_replace(Some(message.clone()));
+        Err(PeerError::Failed(message))
     }
 
-    async fn handle_chunk(self: Arc<Self>, Addressed { request: message, .. }: Addressed<SendChunk>) -> PeerResult<()> {
-        let mut incoming_snapshot = self.incoming_snapshot.lock().await;
-        let snapshot = match message.chunk_index {
-            0 => None,
-            _ => Some(take_transfer(&mut incoming_snapshot, message.transfer_id, message.chunk_index)?),
-        };
-        // An earlier transfer must free its space first.
-        *incoming_snapshot = None;
-        let (disk, store) = (self.disk.clone(), self.store.clone());
-        let result = run_storage_operation(move || {
-            let create_snapshot =
-                || store.open_view().map(|base| IncomingSnapshot::create(disk, message.transfer_id, base));
-            let mut snapshot = snapshot.map_or_else(create_snapshot, Ok)?;
-            snapshot.add_chunk(&message.chunk)?;
-            Ok(snapshot)
-        });
-        *incoming_snapshot = Some(result.await.map_err(PeerError::from_failure)?);
-        Ok(())
+    /// Makes the directory count as the original from the next start on. Its state must be known to be current.
+    pub async fn record_identity(&self) {
+        record_identity(self.disk.clone()).await;
     }
-
-    async fn handle_installation(
-        self: Arc<Self>,
-        Addressed { request: message, .. }: Addressed<InstallSnapshot>,
-    ) -> PeerResult<SnapshotResponse<TypeConfig>> {
-        let incoming_snapshot =
-            take_transfer(&mut *self.incoming_snapshot.lock().await, message.transfer_id, message.chunk_count)?;
-        let result = run_storage_operation(move || {
-            let view = incoming_snapshot.into_view()?;
-            Ok(Snapshot { meta: view.read_meta()?, snapshot: view })
-        });
-        let snapshot = result.await.map_err(PeerError::from_failure)?;
-        self.check_leader_log(message.vote, snapshot.meta.last_log_id.into_iter())?;
-        self.raft.install_full_snapshot(message.vote, snapshot).await.map_err(PeerError::from_failure)
-    }
-}
-
-/// Takes `snapshot` if it is the transfer `transfer_id` and has exactly `chunk_count` chunks.
-fn take_transfer(
-    snapshot: &mut Option<IncomingSnapshot>,
-    transfer_id: u64,
-    chunk_count: u64,
-) -> PeerResult<IncomingSnapshot> {
-    let snapshot =
-        snapshot.take_if(|snapshot| (snapshot.transfer_id, snapshot.chunk_count) == (transfer_id, chunk_count));
-    snapshot.ok_or_else(|| PeerError::Failed(format!("no transfer {transfer_id} with chunk_count {chunk_count}")))
 }

@@ -14,16 +14,20 @@ use prometheus_client::registry::Registry;
 use redb::ReadTransaction;
 use tokio::sync::{mpsc, oneshot, watch};
 
-use crate::confirmation::{ConfirmVote, QUEUE_CAPACITY, Waiter};
-use crate::log_store::LogStore;
-use crate::member::{METRICS_INTERVAL, Member};
-use crate::messages::{Addressed, RequestVote};
+use crate::leadership::confirmation::{QUEUE_CAPACITY, Waiter, confirm_commits, run_confirmations};
+use crate::leadership::quorum_loss::suspend_heartbeats_without_quorum;
+use crate::log::store::LogStore;
+use crate::member::{METRICS_INTERVAL, Member, Raft};
 use crate::metrics::MemberCollector;
-use crate::network::Network;
-use crate::recovery::{FencedIds, Recovery};
-use crate::reserve::DiskWithReserve;
-use crate::state_store::StateStore;
-use crate::types::{Command, MemberId, Raft, TypeConfig};
+use crate::parts::Parts;
+use crate::peer::messages::{Addressed, ConfirmVote, RequestVote};
+use crate::peer::network::Network;
+use crate::recovery::announcement::announce_incarnation;
+use crate::recovery::driver::RecoveryDriver;
+use crate::recovery::state::Recovery;
+use crate::state::store::StateStore;
+use crate::storage::reserve::DiskWithReserve;
+use crate::types::{Command, MemberId, TypeConfig};
 use crate::{Options, StateError, StateMachine};
 
 /// Upper limit of an encoded command.
@@ -59,8 +63,8 @@ pub enum RaftError {
 /// One member of a service. It stops when its last clone, and the router that serves it, are dropped.
 pub struct RaftNode<S> {
     state: Arc<S>,
-    store: StateStore,
     member: Arc<Member>,
+    parts: Arc<Parts>,
     confirmations: mpsc::Sender<Waiter>,
     tasks: Arc<[Task; 3]>,
     /// Runs openraft, whose many tasks would otherwise wake several threads for each entry.
@@ -69,11 +73,11 @@ pub struct RaftNode<S> {
 
 impl<S> Clone for RaftNode<S> {
     fn clone(&self) -> Self {
-        let Self { state, store, member, confirmations, tasks, executor } = self;
+        let Self { state, member, parts, confirmations, tasks, executor } = self;
         Self {
             state: state.clone(),
-            store: store.clone(),
             member: member.clone(),
+            parts: parts.clone(),
             confirmations: confirmations.clone(),
             tasks: tasks.clone(),
             executor: executor.clone(),
@@ -97,14 +101,12 @@ impl<S: StateMachine> RaftNode<S> {
             let disk = Arc::new(run_blocking(move || DiskWithReserve::open(disk, reserve_bytes)).await?);
             let log = LogStore::open(disk.clone(), S::SERVICE_NAME, S::FORMAT_VERSION).await?;
             let store = StateStore::open(disk.clone(), untyped_state, &options, log.get_last_purged()).await?;
-            Ok::<_, RaftError>((
-                start_member(options, S::SERVICE_NAME, disk, endpoint, log, store.clone()).await?,
-                store,
-            ))
+            start_member(options, S::SERVICE_NAME, disk, endpoint, log, store).await
         };
-        let (member, store) = executor.spawn_owned(start).await?;
-        member.add_peer_handlers(router);
-        member.add_administration_handlers(router);
+        let member = executor.spawn_owned(start).await?;
+        let parts = Arc::new(Parts::new(member.clone()));
+        parts.add_peer_handlers(router);
+        parts.add_administration_handlers(router);
         let served_member = member.clone();
         router.add_service_handlers(&member.endpoint, move || served_member.get_not_leader());
         let member_executor = executor.clone();
@@ -114,17 +116,18 @@ impl<S: StateMachine> RaftNode<S> {
         // A new leader sends its entries on the connection of its vote request.
         router.set_executor::<Addressed<RequestVote>>(choose_executor);
         let (confirmations, confirmation_queue) = mpsc::channel(QUEUE_CAPACITY);
-        let run_confirmations = member.clone().run_confirmations(confirmation_queue);
+        let confirming_member = member.clone();
+        let confirm_reads = async move { run_confirmations(&confirming_member, confirmation_queue).await };
         let tasks = Arc::new([
             executor.spawn_owned(member.clone().track_leadership()),
-            executor.spawn_owned(run_member(member.clone())),
+            executor.spawn_owned(run_member(parts.clone())),
             // It runs on the threads of its callers, which saves two wake-ups.
             match &member.options.request_executor {
-                Some(request_executor) => request_executor.spawn_owned(run_confirmations),
-                None => spawn_owned(run_confirmations),
+                Some(request_executor) => request_executor.spawn_owned(confirm_reads),
+                None => spawn_owned(confirm_reads),
             },
         ]);
-        Ok(Self { state, store, member, confirmations, tasks, executor })
+        Ok(Self { state, member, parts, confirmations, tasks, executor })
     }
 
     /// Returns the state machine. It is current only after [`RaftNode::confirm_leadership`].
@@ -134,7 +137,7 @@ impl<S: StateMachine> RaftNode<S> {
 
     /// Returns a view of the tables as of the last applied command. This call and reading from it may block on the disk.
     pub fn begin_read(&self) -> Result<ReadTransaction, StateError> {
-        self.store.begin_read()
+        self.member.store.begin_read()
     }
 
     /// Commits and applies `command`. After `NotLeader` it may or may not take effect.
@@ -155,7 +158,7 @@ impl<S: StateMachine> RaftNode<S> {
             let (responder, receiver) = ProgressResponder::complete_only();
             self.member.raft.write(Command(bytes.into())).with_leader(leader_id).responder(responder).await.ok()?;
             let response = receiver.await.ok()?.ok()?;
-            self.member.record_exposed_commit(response.log_id).await;
+            self.parts.witness_recorder.record_exposed_commit(response.log_id).await;
             response.data.value
         };
         let response = self.member.run_as_leader(term, operation).await?;
@@ -165,20 +168,20 @@ impl<S: StateMachine> RaftNode<S> {
     /// Returns when old disks can no longer hide an applied command. It must precede the destruction of data.
     pub async fn record_applied_state(&self) {
         if let Some(log_id) = self.member.read_metrics(|metrics| metrics.local_committed.max(metrics.last_applied)) {
-            self.member.record_exposed_commit(log_id).await;
+            self.parts.witness_recorder.record_exposed_commit(log_id).await;
         }
     }
 
     /// Returns whether this leader's writes wait for [`Options::witness`].
     pub fn needs_witness(&self) -> bool {
-        self.member.witness_state.is_synchronous.load(std::sync::atomic::Ordering::SeqCst)
+        self.parts.witness_recorder.is_synchronous()
     }
 
     /// Returns the term once the state includes every command that was committed before the call.
     ///
     /// Concurrent calls share one round of heartbeats.
     pub async fn confirm_leadership(&self) -> LeaderResponse<u64> {
-        self.member.confirm_commits(self.member.get_leader_term()?).await
+        confirm_commits(&self.member, self.member.get_leader_term()?).await
     }
 
     /// Returns the term once the state includes every command that any *leader* had applied before the call.
@@ -219,12 +222,12 @@ impl<S: StateMachine> RaftNode<S> {
 
     /// Returns whether this leader has no majority without a full member. It should then refuse to enlarge the state.
     pub fn is_full(&self) -> bool {
-        self.member.is_service_full()
+        self.parts.space_monitor.is_service_full()
     }
 
     /// Returns a receiver of each measurement of this member's free space. They are frequent when little is left.
     pub fn watch_free_space(&self) -> watch::Receiver<crate::FreeSpace> {
-        self.member.space.free_space.subscribe()
+        self.parts.space_monitor.watch_free_space()
     }
 
     /// Returns whether any reachable member has started on a copy of its directory that was not confirmed to be current.
@@ -245,7 +248,7 @@ impl<S: StateMachine> RaftNode<S> {
 
     /// Stores the state in the background, and returns when the member has stopped because of an error.
     pub async fn run_until_failed(&self) -> RaftError {
-        let (member, store) = (self.member.clone(), self.store.clone());
+        let (member, parts) = (self.member.clone(), self.parts.clone());
         let failure = async move {
             let mut failure = member.failure.subscribe();
             let wait_for_divergence = async { failure.wait_for(Option::is_some).await.ok()?.clone() };
@@ -253,11 +256,11 @@ impl<S: StateMachine> RaftNode<S> {
                 biased;
                 error = wait_for_failure(member.clone()) => error,
                 error = member.log.wait_for_failure() => RaftError::Stopped(error),
-                error = store.run_transactions() => RaftError::Stopped(error.to_string()),
-                Err(error) = member.monitor_space(&store) => RaftError::Stopped(error.to_string()),
-                never = member.suspend_heartbeats_without_quorum() => match never {},
-                never = member.report_while_full() => match never {},
-                never = member.report_to_witness() => match never {},
+                error = member.store.run_transactions() => RaftError::Stopped(error.to_string()),
+                Err(error) = parts.space_monitor.monitor_space() => RaftError::Stopped(error.to_string()),
+                never = suspend_heartbeats_without_quorum(&member) => match never {},
+                never = parts.space_monitor.report_while_full() => match never {},
+                never = parts.witness_recorder.report_to_witness() => match never {},
                 Some(error) = wait_for_divergence => RaftError::Stopped(error),
                 () = member.options.shutdown_request.notified() => shut_down_member(&member).await,
             }
@@ -288,26 +291,18 @@ async fn start_member(
     let raft = Raft::new(log.member_id, Arc::new(config), network, log.clone(), store.clone()).await;
     let raft = raft.map_err(|error| RaftError::Stopped(error.to_string()))?;
     check_directory_owner(&raft, log.member_id, &options).await?;
-    let recovery = if log.is_newly_formatted { Recovery::Finished } else { Recovery::Surveying };
+    let recovery = Recovery::new(log.is_newly_formatted, log.was_shut_down);
     Ok(Arc::new(Member {
         options,
         service_name,
         raft,
-        foreign_request: Default::default(),
-        has_shutdown_record: log.was_shut_down.into(),
-        awaited_members: Default::default(),
-        witness_state: Default::default(),
         failure: watch::Sender::new(None),
         log,
         store,
         disk,
-        space: Default::default(),
         endpoint,
         recovery: recovery.into(),
-        last_sender_address: Default::default(),
         leadership: watch::Sender::new(None),
-        membership_lock: Default::default(),
-        incoming_snapshot: Default::default(),
     }))
 }
 
@@ -346,18 +341,19 @@ async fn wait_for_recorded_address(member: &Member) {
     }
 }
 
-async fn run_member(member: Arc<Member>) {
-    wait_for_recorded_address(&member).await;
-    let mut fenced_ids = FencedIds::new();
-    member.finish_survey(&mut fenced_ids).await;
-    futures::join!(member.announce_incarnation(), async {
-        member.catch_up(&mut fenced_ids).await;
+async fn run_member(parts: Arc<Parts>) {
+    let member = &*parts.member;
+    wait_for_recorded_address(member).await;
+    let mut recovery_driver = RecoveryDriver::new(member);
+    recovery_driver.finish_survey().await;
+    futures::join!(announce_incarnation(member), async {
+        recovery_driver.catch_up().await;
         // Without a witness, the whole service can be on old disks. It then calls `RaftNode::confirm_directory`.
         if member.options.witness.is_some() {
             member.record_identity().await;
         }
-        member.create_service().await;
-        member.maintain_members().await;
+        parts.bootstrap.create_service().await;
+        parts.membership_editor.maintain_members().await;
     });
 }
 

@@ -5,11 +5,9 @@ use epochfs_schema::{Schema, add_methods};
 use epochfs_types::FeatureVersion;
 use openraft::raft::{AppendEntriesRequest, TransferLeaderRequest};
 
-use crate::confirmation::ConfirmVote;
-use crate::fence::Fences;
-use crate::incarnations::Incarnations;
-use crate::messages::*;
-use crate::space::ReportFull;
+use crate::log::fences::Fences;
+use crate::log::incarnations::Incarnations;
+use crate::peer::messages::*;
 use crate::types::{Entry, StoredMembership, TypeConfig, Vote};
 
 #[test]

@@ -8,8 +8,8 @@ use openraft::testing::log::{StoreBuilder, Suite};
 use redb::ReadTransaction;
 use tempfile::TempDir;
 
-use crate::log_store::LogStore;
-use crate::state_store::StateStore;
+use crate::log::store::LogStore;
+use crate::state::store::StateStore;
 use crate::types::TypeConfig;
 use crate::{Changes, Options, StateError, StateMachine};
 

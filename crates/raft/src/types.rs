@@ -1,5 +1,6 @@
 //! The types with which openraft is instantiated.
 
+use epochfs_types::LogPosition;
 use std::any::Any;
 use std::fmt;
 
@@ -43,11 +44,17 @@ openraft::declare_raft_types!(
 
 /// Random number that identifies a formatted directory.
 pub(crate) type MemberId = u64;
-pub(crate) type Raft = openraft::Raft<TypeConfig, crate::state_store::StateStore>;
 pub(crate) type RaftMetrics = openraft::RaftMetrics<TypeConfig>;
 pub(crate) type Entry = alias::EntryOf<TypeConfig>;
 pub(crate) type LogId = alias::LogIdOf<TypeConfig>;
 pub(crate) type Vote = alias::VoteOf<TypeConfig>;
 pub(crate) type StoredMembership = alias::StoredMembershipOf<TypeConfig>;
 pub(crate) type SnapshotMeta = alias::SnapshotMetaOf<TypeConfig>;
-pub(crate) type Snapshot = alias::SnapshotOf<TypeConfig, crate::snapshot::StateView>;
+
+pub(crate) fn get_entry_bytes(entry: &Entry) -> usize {
+    size_of::<Entry>() + if let openraft::EntryPayload::Normal(command) = &entry.payload { command.0.len() } else { 0 }
+}
+
+pub(crate) fn convert_log_id(log_id: LogId) -> LogPosition {
+    LogPosition { term: log_id.leader_id.term, leader_id: log_id.leader_id.node_id, index: log_id.index }
+}

@@ -179,7 +179,9 @@ impl<'de> Deserializer<'de> for Tracer<'_> {
         Ok(value)
     }
 
-    fn deserialize_enum<V: Visitor<'de>>(self, _: &str, names: &[&str], visitor: V) -> Result<V::Value, Error> {
+    fn deserialize_enum<V: Visitor<'de>>(self, name: &str, names: &[&str], visitor: V) -> Result<V::Value, Error> {
+        // Its second variant can be decoded only on Windows.
+        let names = if name == "OsString" { &names[..1] } else { names };
         let (type_name, mut layout) = (get_type_name::<V::Value>(), Layout::EMPTY);
         let mut variants = self.trace.list_variants(&type_name);
         let is_incomplete = |index: &usize| variants.get(*index).is_none_or(|row| !self.trace.is_complete(&row.1));

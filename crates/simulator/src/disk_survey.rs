@@ -133,13 +133,15 @@ fn locate_marker(
             unknown_ids.insert(server_id);
         }
         holder_ids.extend(descriptor.is_some().then_some(server_id));
-        descriptors.extend(descriptor);
+        let is_member =
+            row.configuration.iter().flat_map(|active| active.members).any(|member| member.server_id == server_id);
+        descriptors.extend(descriptor.map(|descriptor| (descriptor, is_member)));
     }
     let count_lost_holders = |descriptor: &Descriptor| {
         descriptor.receipts.iter().filter(|receipt| lost_ids.contains(&receipt.server_id)).count()
     };
     if payload_holder_ids.is_empty()
-        && descriptors.iter().any(|descriptor| count_lost_holders(descriptor) > PARITY_COUNT)
+        && descriptors.iter().any(|(descriptor, _)| count_lost_holders(descriptor) > PARITY_COUNT)
     {
         return None;
     }
@@ -148,15 +150,14 @@ fn locate_marker(
         payload_holder_ids.extend(&unknown_ids);
     }
     holder_ids.extend(payload_holder_ids.union(&unknown_ids));
-    // A former member can have an attempt that was discarded, and that named other holders.
-    let fragments =
-        descriptors.iter().map(|descriptor| (descriptor.receipts.len(), list_fragment_holders(contents, descriptor)));
-    let (width, fragment_holder_ids) = fragments
-        .max_by_key(|(_, server_ids)| {
-            (
-                server_ids.iter().filter(|server_id| map.servers[server_id].down_since.is_none()).count(),
-                server_ids.len(),
-            )
+    // A former member can have a descriptor with other holders: a discarded attempt, or one that a rebuild has replaced.
+    let fragments = (descriptors.iter()).map(|(descriptor, is_member)| {
+        (descriptor.receipts.len(), list_fragment_holders(contents, descriptor), *is_member)
+    });
+    let (width, fragment_holder_ids, _) = fragments
+        .max_by_key(|(_, server_ids, is_member)| {
+            let live_ids = server_ids.iter().filter(|server_id| map.servers[server_id].down_since.is_none());
+            (live_ids.count(), server_ids.len(), *is_member)
         })
         .unwrap_or_default();
     Some(MarkerCopies { group, holder_ids, payload_holder_ids, width, fragment_holder_ids })

@@ -7,13 +7,13 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use epochfs_admin::are_drained;
-use epochfs_map::{ClusterMap, ServerState};
+use epochfs_map::{ClusterMap, Server, ServerState};
 use epochfs_protocol::admin::{
     AdminRefusal, ChangeReport, ChangeServers, DiagnosisKind, Health, ServerChange, ServerStatus, SetMigration, Status,
 };
 use epochfs_protocol::coding::SetCoding;
 use epochfs_protocol::raft::ChangeMembers;
-use epochfs_types::{REPLICA_COUNT, ServerId};
+use epochfs_types::{MAX_WIDTH, PARITY_COUNT, REPLICA_COUNT, ServerId};
 use futures::FutureExt;
 use tokio::sync::Mutex;
 use tokio::time::sleep;
@@ -190,13 +190,14 @@ impl Operator {
         assert!(self.try_request_conversion().await, "the pool has no room for three copies");
     }
 
-    /// Returns false if the pool lacks the room, which only a small one may.
+    /// Returns false if the pool lacks the room, which only a small one may whose coded data reserves no copies.
     pub async fn try_request_conversion(&self) -> bool {
         let result = self.cluster.call_map_service(&SetCoding { should_convert: true, ..SetCoding::default() }).await;
         tracing::info!("conversion of all coded data: {result:?}");
-        let capacity_bytes = self.cluster.settings.store.capacity_bytes;
-        let is_valid =
-            |refusal: &AdminRefusal| capacity_bytes < Some(LARGE_CAPACITY_BYTES) && refusal.0.contains("would store");
+        let settings = &self.cluster.settings;
+        let server_count = settings.server_count.max(self.cluster.list_nodes(&[NodeKind::Storage]).len());
+        let may_lack_room = settings.store.capacity_bytes < Some(LARGE_CAPACITY_BYTES) && server_count >= MAX_WIDTH;
+        let is_valid = |refusal: &AdminRefusal| may_lack_room && refusal.0.contains("would store");
         assert!(result.as_ref().err().is_none_or(is_valid), "the conversion was refused: {result:?}");
         result.is_ok()
     }
@@ -217,11 +218,11 @@ impl Operator {
     }
 
     /// Returns the node of `row` if its data, with what it has yet to copy or else `group_bytes`, exceeds what must fit.
-    fn find_full_node(&self, row: &ServerStatus, group_bytes: u64) -> Option<Arc<Node>> {
+    fn find_full_node(&self, status: &Status, row: &ServerStatus, group_bytes: u64) -> Option<Arc<Node>> {
         let coding = row.statistics.coding;
         // Its coded data must fit as fragments and as three copies, beside the repair reserve.
         let coded_bytes = coding.fragment_bytes.max(coding.unreserved_bytes);
-        let fixed_bytes = coding.repair_reserve_bytes.map_or(0, |reserve_bytes| reserve_bytes + coded_bytes);
+        let fixed_bytes = limit_repair_reserve(status, row).map_or(0, |reserve_bytes| reserve_bytes + coded_bytes);
         let required_bytes =
             row.statistics.stored_bytes + fixed_bytes + row.statistics.backfill_remaining_bytes.max(group_bytes);
         let node = self.cluster.find_node(&row.server.name).filter(|node| !node.is_enlarged.load(Ordering::Relaxed));
@@ -242,7 +243,7 @@ impl Operator {
                 let is_blocking = stalls.any(|item| item.server_names.contains(&row.server.name));
                 // A write's whole payload is stored until every byte of it is overwritten. Any other excess must be
                 // reclaimed before the phase times out.
-                if let Some(node) = self.find_full_node(row, if is_blocking { max_group_bytes } else { 0 })
+                if let Some(node) = self.find_full_node(&status, row, if is_blocking { max_group_bytes } else { 0 })
                     && 3 * self.sum_file_sizes().await > guaranteed_bytes
                 {
                     node.is_enlarged.store(true, Ordering::Relaxed);
@@ -283,11 +284,32 @@ impl Operator {
             let status = self.cluster.fetch_status().await;
             let is_in_service = list_servers(&status, ServerState::Active).len() == status.servers.len()
                 && status.servers.len() == self.cluster.list_nodes(&[NodeKind::Storage]).len();
-            let has_space = status.servers.iter().all(|row| self.find_full_node(row, 0).is_none());
+            let has_space = status.servers.iter().all(|row| self.find_full_node(&status, row, 0).is_none());
             if is_in_service && has_space && status.health == Health::Ok && status.migration.is_complete {
                 return;
             }
             sleep(POLL_INTERVAL).await;
         }
     }
+}
+
+/// Returns the repair reserve of `row`, less its part of any excess of the reported sum over the documented one.
+fn limit_repair_reserve(status: &Status, row: &ServerStatus) -> Option<u64> {
+    let get_reserve_bytes = |row: &ServerStatus| row.statistics.coding.repair_reserve_bytes;
+    let rows = Vec::from_iter(status.servers.iter().filter(|row| get_reserve_bytes(row).is_some()));
+    let compute_lost_permille = |get_size: fn(&Server) -> u64| {
+        let active_servers = status.servers.iter().map(|row| &row.server);
+        let mut sizes =
+            Vec::from_iter(active_servers.filter(|server| server.state == ServerState::Active).map(get_size));
+        sizes.sort_unstable();
+        (1000 * sizes.iter().rev().take(PARITY_COUNT).sum::<u64>()).div_ceil(sizes.iter().sum::<u64>().max(1))
+    };
+    // The share of the two largest servers, plus 2%.
+    let permille = 20
+        + compute_lost_permille(|server| server.weight.into())
+            .max(compute_lost_permille(|server| server.capacity_bytes));
+    let max_bytes = rows.iter().map(|row| row.server.capacity_bytes).sum::<u64>() * permille / 1000;
+    let reported_bytes: u64 = rows.into_iter().filter_map(get_reserve_bytes).sum();
+    get_reserve_bytes(row)
+        .map(|bytes| if reported_bytes > max_bytes { bytes * max_bytes / reported_bytes } else { bytes })
 }

@@ -27,3 +27,8 @@ fn grant_of_a_restarted_server_is_detected() {
 fn replacement_of_grantors_without_a_recall_is_detected() {
     require_failure(Safeguard::GrantorReplacement, SCENARIO_NAME, "/claimed-");
 }
+
+#[test]
+fn livelock_of_two_claimants_is_detected() {
+    require_failure(Safeguard::ClaimTicketRenewal, "contended_claims", "no write has returned");
+}

@@ -19,6 +19,11 @@ fn missing_queue_report_is_detected() {
 }
 
 #[test]
+fn heartbeats_that_wait_for_replies_are_detected() {
+    require_failure(Safeguard::PipelinedHeartbeats, "server_with_a_congested_input", "false verdict");
+}
+
+#[test]
 fn missing_slow_holder_relief_is_detected() {
     require_failure(Safeguard::SlowHolderRelief, "checkpoint_with_a_slow_holder", "unrelieved holder");
 }
@@ -175,7 +180,7 @@ fn missing_fallback_request_id_is_detected() {
 
 #[test]
 fn missing_single_encoding_is_detected() {
-    require_failure(Safeguard::SingleEncoding, "width_changes_during_writes", "unequal copies");
+    require_failure(Safeguard::SingleEncoding, "width_changes_during_writes", "lost data");
 }
 
 #[test]

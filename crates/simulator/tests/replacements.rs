@@ -7,6 +7,11 @@ use epochfs_runtime::Safeguard;
 use crate::detection::require_failure;
 
 #[test]
+fn replicated_write_in_a_rack_failure_is_detected() {
+    require_failure(Safeguard::UnreachableHolderMove, "rack_failure_during_coded_writes", "because of a failure");
+}
+
+#[test]
 fn replicated_write_in_a_drain_is_detected() {
     require_failure(Safeguard::HolderReplacement, "drain_during_coded_writes", "replicated because of a drain");
 }

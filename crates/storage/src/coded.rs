@@ -32,7 +32,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use crate::group::LockedGroup;
-use crate::map_follower::View;
+use crate::map::follower::View;
 use crate::node::Node;
 
 /// The times that control the release of fragments. Safety does not depend on them.

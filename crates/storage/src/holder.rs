@@ -17,14 +17,14 @@ use epochfs_types::{BLOCK_SIZE_BYTES, Checksums, Epoch, FragmentKey, MAX_EXTENT_
 use futures::{StreamExt, stream};
 use tokio::time::{Instant, timeout};
 
-use crate::admission::MIN_CONCURRENT_WRITES;
 use crate::coded::inventory::InventorySender;
-use crate::fair_queue::Origin;
 use crate::node::{HOLD_TIMEOUT, Node};
 use crate::priority_gate::GateRequest;
-use crate::read_budget::ReadBudget;
-use crate::space::Space;
-use crate::window::Window;
+use crate::read::budget::ReadBudget;
+use crate::space::admission::Space;
+use crate::write::admission::MIN_CONCURRENT_WRITES;
+use crate::write::fair_queue::Origin;
+use crate::write::window::Window;
 
 /// Time for which the payloads of puts may wait in the disk's queue. Each journal write waits behind them.
 const MAX_PUT_QUEUE_DELAY: Duration = Duration::from_millis(20);
@@ -88,21 +88,17 @@ impl Holder {
             return Err(Refusal::Invalid(format!("session {:?} cannot put {key:?}", fence.session_id)));
         }
         let _client_write = self.node.pacer.start_client_write(payload.len() as u64);
-        if let Err(refusal) = self.node.admit_request(&fence).await {
-            // Every epoch refuses all that clients have in their socket buffers. Most of it is then only renewed.
-            if matches!(refusal, Refusal::StaleEpoch { .. })
-                && !payload.is_empty()
-                && fence.server_id == self.node.identity.server_id
-                && self.is_active()
-                && self.node.follower.get_view().coding.is_enabled
-                && self
-                    .store_fragment(key, checksums, (payload, is_high_priority), Space::has_fragment_space)
-                    .await
-                    .is_ok()
+        match self.node.admit_request(&fence).await {
+            // The receipt keeps the put's epoch, and the primary decides whether that is too old for its group. A refusal
+            // would make every epoch cost a round trip for each put in flight.
+            Err(Refusal::StaleEpoch { .. })
+                if fence.server_id == self.node.identity.server_id
+                    && self.is_active()
+                    && self.node.follower.get_view().coding.is_enabled =>
             {
-                record_coverage("put: payload retained");
+                record_coverage("put: old epoch accepted");
             }
-            return Err(refusal);
+            result => result?,
         }
         if !payload.is_empty() {
             let start_time = Instant::now();
@@ -186,7 +182,7 @@ impl Holder {
             return Err(Refusal::HolderFull);
         }
         let fragment = store.write_fragment(checksums, payload).await.map_err(convert_store_error)?;
-        permit.finish(MAX_PUT_QUEUE_DELAY);
+        permit.finish_with_disk_time(fragment.disk_time, MAX_PUT_QUEUE_DELAY);
         gate_permit.finish();
         store.commit_fragment(key, fragment).await.map_err(convert_store_error)?;
         self.inventories.check_new_fragment(&key);

@@ -1,72 +1,26 @@
 //! The storage server: the I/O around [`epochfs_replication`], which makes the protocol's decisions.
-//!
-//! | Concern | Modules |
-//! |---|---|
-//! | Process | `startup`, `server`, `node`, `group`, `heartbeat`, `metrics`, `failure_log` |
-//! | Map | `map_follower`, `fence`, `map_saver`, `map_file`, `map_offer` |
-//! | Writes | `write`, `record_content`, `retention`, `admission`, `window`, `append`, `peer`, `space` |
-//! | Priorities | `priority_gate` |
-//! | Order of shared writes | `claims`, `range_locks` |
-//! | Coded writes | `holder`, `coded` |
-//! | Reads | `read`, `confirmation`, `end_offset`, `stored_files` |
-//! | Requests for other servers | `relay` |
-//! | Configuration changes | `coordinator`, `staging` |
-//! | Copying between servers | `transfer`, `transfer_source`, `backfill`, `pacer` |
-//! | Maintenance | `deletion`, `disks`, `scrub`, `repair`, `unrepairable`, `survey` |
 
-mod admission;
-mod append;
-mod backfill;
-mod backfill_reservations;
 mod claims;
 mod coded;
-mod coded_space;
-mod confirmation;
-mod coordinator;
-mod deletion;
-mod disks;
-mod end_offset;
 mod failure_log;
-mod fair_queue;
-mod fence;
 mod group;
 mod heartbeat;
 mod holder;
-mod load_tracker;
-mod map_file;
-mod map_follower;
-mod map_offer;
-mod map_saver;
+mod maintenance;
+mod map;
 mod metrics;
-mod next_extent;
+mod migration;
 mod node;
-mod pacer;
 mod peer;
 mod priority_gate;
 mod range_locks;
 mod read;
-mod read_budget;
-mod record_content;
 mod relay;
-mod repair;
-mod replicated_share;
-mod retention;
 #[cfg(test)]
 mod schema_tests;
-mod scrub;
 mod server;
-mod skipped_copies;
 mod space;
-mod staging;
 mod startup;
-mod stored_files;
-mod stored_ranges;
-mod survey;
-mod transfer;
-mod transfer_source;
-mod unrepairable;
-mod window;
-mod withheld_space;
 mod write;
 
 use std::sync::Arc;

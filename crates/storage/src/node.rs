@@ -14,10 +14,10 @@ use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use crate::group::Groups;
-use crate::map_follower::MapFollower;
-use crate::map_saver::MapSaver;
+use crate::map::follower::MapFollower;
+use crate::map::saver::MapSaver;
 use crate::metrics::Metrics;
-use crate::pacer::Pacer;
+use crate::migration::pacer::Pacer;
 use crate::peer::Peers;
 
 /// Longest time for which a request waits for a map, a configuration change or an earlier record.

@@ -17,12 +17,12 @@ use parking_lot::{Mutex, RwLock};
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
 
-use crate::admission::PeerLag;
-use crate::confirmation::ConfirmationRequest;
 use crate::failure_log::FailureLog;
 use crate::node::Node;
-use crate::space::PeerSpace;
-use crate::window::Window;
+use crate::read::confirmation::ConfirmationRequest;
+use crate::space::admission::PeerSpace;
+use crate::write::admission::PeerLag;
+use crate::write::window::Window;
 
 /// Time without a reply after which a server checks whether the peer is reachable.
 pub const OVERDUE_INTERVAL: Duration = Duration::from_millis(400);
@@ -68,8 +68,8 @@ struct Health {
     latency: Option<Duration>,
     /// Whether the peer has synced a record since the last heartbeat.
     has_replied: bool,
-    /// The number of [`Complaint`]s.
-    complaint_count: usize,
+    /// The number of [`PeerFailureReport`]s.
+    failure_report_count: usize,
     /// The time of the last failed fetch, and the number of those that were within [`FAILURE_LIFETIME`] of each other.
     failed_fetches: Option<(Instant, u32)>,
 }
@@ -87,27 +87,27 @@ impl Health {
         self.failure.filter(|(time, _)| time.elapsed() < FAILURE_LIFETIME).map(|(_, failure)| failure)
     }
 
-    fn has_complaint(&self) -> bool {
-        self.complaint_count > 0 || self.count_recent_failed_fetches() >= MAX_FAILED_TRANSFER_COUNT
+    fn has_failure_report(&self) -> bool {
+        self.failure_report_count > 0 || self.count_recent_failed_fetches() >= MAX_FAILED_TRANSFER_COUNT
     }
 }
 
 /// While it exists, heartbeats report the peer as unreachable, although it answers pings.
 ///
 /// The map service then excludes one of the two servers, which ends the request that the peer keeps refusing.
-pub struct Complaint(Arc<Peer>);
+pub struct PeerFailureReport(Arc<Peer>);
 
-impl Drop for Complaint {
+impl Drop for PeerFailureReport {
     fn drop(&mut self) {
-        self.0.health.lock().complaint_count -= 1;
+        self.0.health.lock().failure_report_count -= 1;
     }
 }
 
 impl Peer {
-    pub fn start_complaint(self: &Arc<Self>) -> Complaint {
+    pub fn start_failure_report(self: &Arc<Self>) -> PeerFailureReport {
         epochfs_runtime::record_coverage("peer: reported for repeated refusals");
-        self.health.lock().complaint_count += 1;
-        Complaint(self.clone())
+        self.health.lock().failure_report_count += 1;
+        PeerFailureReport(self.clone())
     }
 
     /// Counts a fetch whose reply was lost or damaged in transit. While those recur, heartbeats report the peer.
@@ -205,7 +205,7 @@ impl Peer {
     fn select_relay(&self, node: &Node) -> Option<Arc<Self>> {
         let needs_relay = {
             let health = self.health.lock();
-            health.get_recent_failure().is_some() || (health.has_complaint() && get_random_u64().is_multiple_of(2))
+            health.get_recent_failure().is_some() || (health.has_failure_report() && get_random_u64().is_multiple_of(2))
         };
         let view = needs_relay.then(|| node.follower.get_view().clone())?;
         let mut relays = node.peers.list_peers();
@@ -256,11 +256,12 @@ impl Peer {
     pub fn take_report(&self) -> (Option<PeerFailure>, Option<PeerLatency>) {
         let mut health = self.health.lock();
         let failure = health.get_recent_failure();
-        let complaint = health.has_complaint().then_some(PeerFailure { server_id: self.server_id, is_refused: false });
+        let failure_report =
+            health.has_failure_report().then_some(PeerFailure { server_id: self.server_id, is_refused: false });
         let has_replied = std::mem::take(&mut health.has_replied);
         let latency =
             health.latency.take().map(|latency| PeerLatency { server_id: self.server_id, latency, has_replied });
-        (failure.or(complaint), latency)
+        (failure.or(failure_report), latency)
     }
 }
 
@@ -296,7 +297,7 @@ impl Peers {
         peers.retain(|server_id, peer| servers.get(server_id).is_some_and(|row| row.incarnation == peer.incarnation));
         for (server_id, row) in servers.iter().filter(|(server_id, _)| **server_id != self.own_server_id) {
             peers.entry(*server_id).or_insert_with(|| {
-                let get_channel = |lane| endpoint.get_channel(&row.address, lane);
+                let get_channel = |channel_index| endpoint.get_channel(&row.address, channel_index);
                 let [control, transfer] = [0, 1].map(get_channel);
                 let replication_count = (REPLICATION_CONNECTION_COUNT / (servers.len() - 1).max(1)).max(1);
                 Arc::new(Peer {
@@ -342,10 +343,10 @@ mod tests {
         for delay_seconds in [0, 1, 2, 1, 1, 1] {
             tokio::time::advance(Duration::from_secs(delay_seconds)).await;
             health.record_failed_fetch();
-            results.push(health.has_complaint());
+            results.push(health.has_failure_report());
         }
         assert_eq!(results, [false, false, false, false, true, true]);
         tokio::time::advance(FAILURE_LIFETIME).await;
-        assert!(!health.has_complaint());
+        assert!(!health.has_failure_report());
     }
 }

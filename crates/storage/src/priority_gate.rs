@@ -12,8 +12,8 @@ use epochfs_types::SessionId;
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 
-use crate::fair_queue::Origin;
-use crate::window::{Window, WindowPermit};
+use crate::write::fair_queue::Origin;
+use crate::write::window::{Window, WindowPermit};
 
 const SHARE_DIVISOR: u64 = 24;
 /// Time after a request of high priority during which more of them are expected.

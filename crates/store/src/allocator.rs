@@ -1,4 +1,4 @@
-//! Space accounting, and the assignment of payloads to directories, lanes and segments. It performs no I/O.
+//! Space accounting, and the assignment of payloads to directories, write queues and segments. It performs no I/O.
 
 mod directories;
 
@@ -9,16 +9,16 @@ use std::sync::{Arc, Weak};
 use bytes::Bytes;
 use epochfs_types::MAX_EXTENT_BYTES;
 
-pub(crate) use self::directories::count_lanes_per_directory;
-use crate::gathering::{GATHERING_BACKLOG_BYTES, is_gathering_lane};
-use crate::lane::Lane;
+pub(crate) use self::directories::count_write_queues_per_directory;
+use crate::format::segment::{IoMode, Segment, SegmentFiles, SegmentId};
+use crate::log::gathering::{GATHERING_BACKLOG_BYTES, is_gathering_write_queue};
+use crate::log::write_queue::WriteQueue;
 use crate::options::Geometry;
-use crate::segment::{IoMode, Segment, SegmentFiles, SegmentId};
 
 /// Space charged for each payload's index record, of which a journal and two snapshots each hold two copies.
 const INDEX_BYTES_PER_PAYLOAD: u64 = 256;
-/// A payload goes to the first lane whose backlog is below this, so that light load keeps few files dirty.
-const LANE_BACKLOG_BYTES: u64 = 1 << 20;
+/// A payload goes to the first write queue whose backlog is below this, so that light load keeps few files dirty.
+const WRITE_QUEUE_BACKLOG_BYTES: u64 = 1 << 20;
 /// A payload below this length goes to the directory of its predecessor if they can share a sector.
 const MAX_SHARING_BYTES: u64 = 64 << 10;
 
@@ -27,8 +27,8 @@ const MIN_DIVERSION_BYTES: u64 = 256 << 10;
 /// The queue of a directory with the journal counts this many times, because every journal write waits behind it.
 const JOURNAL_BACKLOG_FACTOR: u64 = 2;
 
-/// The class of payloads that a lane takes, and how it writes them. Compacted payloads share the lanes of copied ones.
-const LANE_KINDS: [(PayloadClass, IoMode); 6] = [
+/// The class of payloads that a write queue takes, and how it writes them. Compacted payloads share the write queues of copied ones.
+const WRITE_QUEUE_KINDS: [(PayloadClass, IoMode); 6] = [
     (PayloadClass::New, IoMode::Buffered),
     (PayloadClass::New, IoMode::Direct),
     (PayloadClass::Copied, IoMode::Buffered),
@@ -112,7 +112,7 @@ struct Directory {
     /// Free segments, with their file lengths.
     pool: Vec<(SegmentId, u64)>,
     pool_bytes: u64,
-    /// Sum of `queued_bytes` of its lanes.
+    /// Sum of `queued_bytes` of its write queues.
     queued_bytes: u64,
     /// Advances with each payload, inversely to the free space. The lowest directory takes the next payload.
     virtual_time: f64,
@@ -165,7 +165,7 @@ pub(crate) struct SegmentState {
 
 /// The location that [`Allocator::allocate_payload`] chose.
 pub(crate) struct Allocation {
-    pub lane_index: usize,
+    pub write_queue_index: usize,
     pub segment: Arc<Segment>,
     pub segment_offset: u32,
 }
@@ -176,10 +176,10 @@ pub(crate) struct Allocator {
     directories: Vec<Directory>,
     /// The directories that have the journal and the snapshots.
     mirror_indexes: Vec<usize>,
-    /// For each directory, `writer_count` lanes of each of the [`LANE_KINDS`].
-    pub lanes: Vec<Lane>,
-    /// For each of the [`LANE_KINDS`], the lane that took the last payload.
-    last_lane_indexes: [Option<usize>; LANE_KINDS.len()],
+    /// For each directory, `writer_count` write queues of each of the [`WRITE_QUEUE_KINDS`].
+    pub write_queues: Vec<WriteQueue>,
+    /// For each of the [`WRITE_QUEUE_KINDS`], the write queue that took the last payload.
+    last_write_queue_indexes: [Option<usize>; WRITE_QUEUE_KINDS.len()],
     /// By [`Stream`], the position that the last sync covers or will cover.
     pub sync_positions: Vec<u64>,
     pub segments: BTreeMap<SegmentId, SegmentState>,
@@ -217,8 +217,8 @@ impl Allocator {
             files: files.clone(),
             directories: Vec::new(),
             mirror_indexes: Vec::new(),
-            lanes: Vec::new(),
-            last_lane_indexes: Default::default(),
+            write_queues: Vec::new(),
+            last_write_queue_indexes: Default::default(),
             sync_positions: Vec::new(),
             segments: segments.iter().map(create_state).collect(),
             used_bytes: 0,
@@ -428,20 +428,23 @@ impl Allocator {
         let is_compacted = class == PayloadClass::Compacted;
         let class = if is_compacted { PayloadClass::Copied } else { class };
         let length = mode.get_padded_length(payload.len()) as u64;
-        let kind_index = LANE_KINDS.iter().position(|kind| *kind == (class, mode)).expect("every kind is listed");
-        let lane_index = self.find_sharing_lane(kind_index, length).unwrap_or_else(|| {
+        let kind_index =
+            WRITE_QUEUE_KINDS.iter().position(|kind| *kind == (class, mode)).expect("every kind is listed");
+        let write_queue_index = self.find_sharing_write_queue(kind_index, length).unwrap_or_else(|| {
             let directory_index = self.select_directory(length);
-            self.select_lane(directory_index, kind_index)
+            self.select_write_queue(directory_index, kind_index)
         });
-        self.last_lane_indexes[kind_index] = Some(lane_index);
-        let (directory_index, lane) = (self.get_directory_index(lane_index), &self.lanes[lane_index]);
-        let sync_position = self.sync_positions[lane.stream.to_index()];
+        self.last_write_queue_indexes[kind_index] = Some(write_queue_index);
+        let (directory_index, write_queue) =
+            (self.get_directory_index(write_queue_index), &self.write_queues[write_queue_index]);
+        let sync_position = self.sync_positions[write_queue.stream.to_index()];
         // A segment with several payloads never exceeds its size, or its compaction might not fit in the reserve.
-        if lane.get_next_offset(sync_position).is_none_or(|offset| offset + length > self.geometry.segment_bytes) {
+        if write_queue.get_next_offset(sync_position).is_none_or(|offset| offset + length > self.geometry.segment_bytes)
+        {
             let segment = self.open_segment(directory_index, is_compacted);
-            self.lanes[lane_index].start_segment(segment);
+            self.write_queues[write_queue_index].start_segment(segment);
         }
-        let (segment, offset) = self.lanes[lane_index].queue_payload(position, length, sync_position);
+        let (segment, offset) = self.write_queues[write_queue_index].queue_payload(position, length, sync_position);
         let state = self.segments.get_mut(&segment.id).expect("an open segment has a state");
         let added_bytes = (offset + length).next_multiple_of(self.geometry.sector_bytes) - state.used_bytes;
         self.allocation_count += 1;
@@ -451,32 +454,34 @@ impl Allocator {
         self.directories[directory_index].queued_bytes += length;
         self.directories[directory_index].file_system_bytes -= added_bytes as i64;
         segment.unwritten_payloads.lock().push_back((offset as u32, payload));
-        self.lanes[lane_index].close_segment_if(|_| offset + length >= self.geometry.segment_bytes);
-        Allocation { lane_index, segment, segment_offset: offset as u32 }
+        self.write_queues[write_queue_index].close_segment_if(|_| offset + length >= self.geometry.segment_bytes);
+        Allocation { write_queue_index, segment, segment_offset: offset as u32 }
     }
 
-    pub fn get_directory_index(&self, lane_index: usize) -> usize {
-        lane_index / count_lanes_per_directory(&self.geometry)
+    pub fn get_directory_index(&self, write_queue_index: usize) -> usize {
+        write_queue_index / count_write_queues_per_directory(&self.geometry)
     }
 
-    /// Returns the lane of the previous payload of a kind, if one of `length` can share its sector and saves padding.
-    fn find_sharing_lane(&self, kind_index: usize, length: u64) -> Option<usize> {
-        self.last_lane_indexes[kind_index].filter(|lane_index| {
-            let (lane, directory) =
-                (&self.lanes[*lane_index], &self.directories[self.get_directory_index(*lane_index)]);
+    /// Returns the write queue of the previous payload of a kind, if one of `length` can share its sector and saves padding.
+    fn find_sharing_write_queue(&self, kind_index: usize, length: u64) -> Option<usize> {
+        self.last_write_queue_indexes[kind_index].filter(|write_queue_index| {
+            let (write_queue, directory) = (
+                &self.write_queues[*write_queue_index],
+                &self.directories[self.get_directory_index(*write_queue_index)],
+            );
             length < MAX_SHARING_BYTES
-                && lane.can_share_sector(self.sync_positions[lane.stream.to_index()])
-                && lane.queued_bytes < LANE_BACKLOG_BYTES
+                && write_queue.can_share_sector(self.sync_positions[write_queue.stream.to_index()])
+                && write_queue.queued_bytes < WRITE_QUEUE_BACKLOG_BYTES
                 && directory.get_free_bytes(self.get_index_reserve_bytes()) * directory.share_count >= length
         })
     }
 
-    /// Removes the first `payload_count` payloads, of `written_bytes` in all, from a lane's queue.
-    pub fn finish_write(&mut self, lane_index: usize, payload_count: usize, written_bytes: u64) {
-        let lane = &mut self.lanes[lane_index];
-        lane.queue.drain(..payload_count);
-        lane.queued_bytes -= written_bytes;
-        let directory_index = self.get_directory_index(lane_index);
+    /// Removes the first `payload_count` payloads, of `written_bytes` in all, from a write queue.
+    pub fn finish_write(&mut self, write_queue_index: usize, payload_count: usize, written_bytes: u64) {
+        let write_queue = &mut self.write_queues[write_queue_index];
+        write_queue.queue.drain(..payload_count);
+        write_queue.queued_bytes -= written_bytes;
+        let directory_index = self.get_directory_index(write_queue_index);
         self.directories[directory_index].queued_bytes -= written_bytes;
     }
 
@@ -518,13 +523,13 @@ impl Allocator {
         directory_index
     }
 
-    fn select_lane(&self, directory_index: usize, kind_index: usize) -> usize {
-        let lane_count = self.geometry.writer_count;
-        let first_index = (directory_index * LANE_KINDS.len() + kind_index) * lane_count;
-        let is_gathering = is_gathering_lane(&self.geometry, &self.lanes[first_index]);
-        let backlog_bytes = if is_gathering { GATHERING_BACKLOG_BYTES } else { LANE_BACKLOG_BYTES };
-        (first_index..first_index + lane_count)
-            .min_by_key(|&index| self.lanes[index].queued_bytes / backlog_bytes)
+    fn select_write_queue(&self, directory_index: usize, kind_index: usize) -> usize {
+        let write_queue_count = self.geometry.writer_count;
+        let first_index = (directory_index * WRITE_QUEUE_KINDS.len() + kind_index) * write_queue_count;
+        let is_gathering = is_gathering_write_queue(&self.geometry, &self.write_queues[first_index]);
+        let backlog_bytes = if is_gathering { GATHERING_BACKLOG_BYTES } else { WRITE_QUEUE_BACKLOG_BYTES };
+        (first_index..first_index + write_queue_count)
+            .min_by_key(|&index| self.write_queues[index].queued_bytes / backlog_bytes)
             .expect("writer_count is at least 1")
     }
 
@@ -548,8 +553,8 @@ impl Allocator {
 
     /// Stops appending to the open segments that `should_close` accepts.
     pub fn close_segments(&mut self, should_close: impl Fn(&Segment) -> bool) {
-        for lane in &mut self.lanes {
-            lane.close_segment_if(&should_close);
+        for write_queue in &mut self.write_queues {
+            write_queue.close_segment_if(&should_close);
         }
     }
 

@@ -13,10 +13,10 @@ use epochfs_types::{FragmentKey, GroupIndex, MAX_EXTENT_BYTES, compute_checksums
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::allocator::{Allocator, PayloadClass, Pressure};
-use crate::extent::{Location, UnwrittenExtent};
-use crate::log::Log;
+use crate::format::segment::SegmentId;
+use crate::index::stored_extent::{Location, UnwrittenExtent};
+use crate::log::tail::Log;
 use crate::options::Geometry;
-use crate::segment::SegmentId;
 use crate::store::Shared;
 use crate::{ExtentContent, GroupMetadata, NewExtent, Operation, StoreError, StoredExtent};
 

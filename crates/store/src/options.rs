@@ -6,7 +6,7 @@ use std::time::Duration;
 use epochfs_runtime::{SECTOR_BYTES, Safeguard, is_safeguard_enabled};
 use epochfs_types::MAX_EXTENT_BYTES;
 
-use crate::segment::IoMode;
+use crate::format::segment::IoMode;
 use crate::{DiskOpener, StoreError};
 
 const KIB: u64 = 1 << 10;

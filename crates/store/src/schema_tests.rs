@@ -3,7 +3,7 @@
 use epochfs_schema::Schema;
 use epochfs_types::FeatureVersion;
 
-use crate::record::{JournalRecord, SnapshotRecord};
+use crate::format::record::{JournalRecord, SnapshotRecord};
 
 #[test]
 fn stored_records_are_unchanged() {

@@ -52,7 +52,8 @@ async fn measure_calls(
 ) -> Result<()> {
     let payload: Bytes = (0..payload_bytes).map(|_| epochfs_runtime::get_random_u64() as u8).collect();
     let (start_time, start_cpu_seconds) = (Instant::now(), get_cpu_seconds());
-    let channels = (0..connection_count).flat_map(|lane| vec![endpoint.get_channel(address, lane); queue_depth]);
+    let channels =
+        (0..connection_count).flat_map(|channel_index| vec![endpoint.get_channel(address, channel_index); queue_depth]);
     let callers = channels.map(|channel| {
         epochfs_runtime::spawn_owned(repeat_calls(channel, payload.clone(), start_time + CASE_DURATION))
     });

@@ -11,6 +11,7 @@ use parking_lot::{Mutex, RwLock};
 use prometheus_client::registry::Registry;
 use rustc_hash::FxHashMap;
 
+use crate::accept_backlog::AcceptBacklog;
 use crate::handshake::Hello;
 use crate::revocation::Revocations;
 use crate::{Channel, Credentials, Router, ServerOptions};
@@ -38,6 +39,7 @@ pub(crate) struct Settings {
     pub executor: Option<Arc<Executor>>,
     /// For the address of each leader, that of the follower that has named it last.
     pub tunnel_routes: Arc<Mutex<FxHashMap<String, String>>>,
+    pub accept_backlog: Arc<AcceptBacklog>,
 }
 
 impl Settings {
@@ -52,7 +54,7 @@ impl Settings {
     }
 }
 
-/// The channels of each address, with their lanes.
+/// The channels of each address, with their indexes.
 type ChannelTable = FxHashMap<String, Vec<(u8, Channel)>>;
 
 /// Opens and accepts connections with one set of credentials. Clones share their connections.
@@ -74,6 +76,7 @@ impl Endpoint {
             outdated_clients: Default::default(),
             executor: None,
             tunnel_routes: Arc::default(),
+            accept_backlog: Arc::default(),
         };
         Self { settings: Arc::new(settings), channels: Arc::default() }
     }
@@ -105,6 +108,11 @@ impl Endpoint {
         self.settings.outdated_clients.receiver_count()
     }
 
+    /// Returns whether new connections wait or are refused, for lack of processor time or file descriptors.
+    pub fn has_accept_backlog(&self) -> bool {
+        self.settings.accept_backlog.is_present()
+    }
+
     /// Closes the incoming and outgoing connections of the peers that hold one of `ids`, and refuses new ones.
     pub fn revoke_credentials(&self, ids: impl IntoIterator<Item = CredentialId>) {
         self.settings.revocations.revoke_credentials(ids);
@@ -129,17 +137,18 @@ impl Endpoint {
         &self.settings.credentials
     }
 
-    /// Returns the channel to `address`. Each `lane` has its own connection, so that lanes do not delay each other.
-    pub fn get_channel(&self, address: &str, lane: u8) -> Channel {
-        let find_channel = |lanes: &Vec<(u8, Channel)>| Some(lanes.iter().find(|entry| entry.0 == lane)?.1.clone());
+    /// Returns the channel to `address`. Each `channel_index` has its own connection, so that channels do not delay each other.
+    pub fn get_channel(&self, address: &str, channel_index: u8) -> Channel {
+        let find_channel =
+            |channels: &Vec<(u8, Channel)>| Some(channels.iter().find(|entry| entry.0 == channel_index)?.1.clone());
         if let Some(channel) = self.channels.read().get(address).and_then(find_channel) {
             return channel;
         }
         let mut channels = self.channels.write();
-        let lanes = channels.entry(address.to_owned()).or_default();
-        find_channel(lanes).unwrap_or_else(|| {
+        let channels = channels.entry(address.to_owned()).or_default();
+        find_channel(channels).unwrap_or_else(|| {
             let channel = Channel::new(address, self.settings.clone());
-            lanes.push((lane, channel.clone()));
+            channels.push((channel_index, channel.clone()));
             channel
         })
     }

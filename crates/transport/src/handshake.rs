@@ -131,12 +131,16 @@ pub(crate) async fn open_stream(address: &str) -> Result<(Box<dyn Stream>, Optio
 }
 
 /// Authenticates the server on `stream`.
+///
+/// The kernel probes the server meanwhile. One that loses power with the first message in its listen queue, as during a
+/// start, would otherwise leave the caller waiting for [`HANDSHAKE_TIMEOUT`].
 pub(crate) async fn connect(
     mut stream: Box<dyn Stream>,
     credentials: &Credentials,
     hello: &Hello,
     revocations: &Revocations,
 ) -> Result<Wire, TransportError> {
+    stream.set_frequent_probes(true);
     let handshake = async {
         let Some(tls) = &credentials.tls else {
             return Ok((hello.send_then_receive(&mut stream).await?, stream, None));
@@ -149,7 +153,9 @@ pub(crate) async fn connect(
         let (stream, tls) = stream.into_inner();
         Ok((peer, stream, Some(tls.into())))
     };
-    Ok(finish_handshake(hello, handshake).await?.0)
+    let (wire, _) = finish_handshake(hello, handshake).await?;
+    wire.reader.get_socket().access_stream(|stream| stream.set_frequent_probes(false));
+    Ok(wire)
 }
 
 /// Authenticates the caller on `stream`, and returns its role.

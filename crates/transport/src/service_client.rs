@@ -75,8 +75,8 @@ pub struct ServiceClient {
 }
 
 impl ServiceClient {
-    /// The lane of the connections to the members.
-    pub const LANE: u8 = 0;
+    /// The channel of the connections to the members.
+    pub const CHANNEL: u8 = 0;
 
     /// Creates a client. One of `addresses` must belong to a member, which then reports the others.
     pub fn new(endpoint: Endpoint, addresses: Vec<String>) -> Self {
@@ -130,7 +130,7 @@ impl ServiceClient {
     }
 
     fn get_channel(&self, address: &str) -> Channel {
-        self.endpoint.get_channel(address, Self::LANE)
+        self.endpoint.get_channel(address, Self::CHANNEL)
     }
 
     /// Waits until the attempts at `pending_addresses` should no longer hold up the search.

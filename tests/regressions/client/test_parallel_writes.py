@@ -5,6 +5,7 @@ import errno
 import mmap
 import os
 import resource
+import threading
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -14,6 +15,7 @@ from harness.cluster import get_json, get_mount_path, get_mount_point, start_clu
 from harness.environment import MIB, STATE_DIRECTORY
 from harness.files import read_file
 from harness.processes import run_program
+from harness.replacement import replace_first_mount
 
 LIBRARY_PATH = STATE_DIRECTORY / "libepochfs_preload.so"
 
@@ -135,3 +137,33 @@ def test_preloaded_program_writes_slabs():
     os.environ["LD_PRELOAD"] = str(LIBRARY_PATH)
     options = ["--pattern", "slabs", "--ranks", 8, "--size", "8MiB", "--seed", 1, "--phase", "write,verify"]
     assert get_json("bench", "checkpoint", *map(get_mount_point, range(2)), *options)["verify"]["wrong_bytes"] == 0
+
+
+def test_writes_continue_across_replacements_of_the_mount():
+    pwrite, record_bytes, rank_count, should_stop = start_mounts(), 4700, 4, threading.Event()
+    descriptors = [open_file(pwrite) for _ in range(rank_count)]
+
+    def build_record(index):
+        return index.to_bytes(4) * (record_bytes // 4)
+
+    def write_records(rank):
+        index = rank
+        while not should_stop.wait(0.005):
+            assert pwrite(descriptors[rank], build_record(index), index * record_bytes) == record_bytes
+            index += rank_count
+        return range(rank, index, rank_count)
+
+    with ThreadPoolExecutor(rank_count) as executor:
+        results = executor.map(write_records, range(rank_count))
+        try:
+            for _ in range(3):
+                replace_first_mount()
+        finally:
+            should_stop.set()
+        indexes = [index for rank_indexes in results for index in rank_indexes]
+    initial_count, last_index = count_write_calls(), max(indexes) + 1
+    assert pwrite(descriptors[0], build_record(last_index), last_index * record_bytes) == record_bytes
+    assert count_write_calls() == initial_count, "the successor has declined the write"
+    data = read_file(get_mount_path(1, "file"))
+    assert len(data) == (last_index + 1) * record_bytes
+    assert all(data.startswith(build_record(index), index * record_bytes) for index in [*indexes, last_index])

@@ -3,9 +3,8 @@
 import json
 import os
 
-import pytest
 from harness.access import use_identity
-from harness.cluster import find_leader, get_json, get_mount_path, get_pid, run_epochfs
+from harness.cluster import find_leader_of_complete_service, get_json, get_mount_path, get_pid, run_epochfs
 from harness.environment import STATE_DIRECTORY
 from harness.processes import poll_until, run_program, wait_until
 from harness.users import OTHER_ID, USER_ID, run_as_user, start_shared_cluster
@@ -62,6 +61,7 @@ def test_purge_removes_only_unused_files():
     run_epochfs("policy", "set", tree, "--purge-unused-after", "2d")
     assert get_json("policy", "show", tree / "inner/old")["purge_unused_after_seconds"] == 2 * DAY_SECONDS
     wait_until(lambda: run_program("chattr", "+i", tree / "immutable", check=False).returncode == 0, 60, "the flag")
+    wait_until(lambda: not get_json("purge", tree, "--dry-run")["is_suspended"], 60, "the first check of the clocks")
     assert list_paths(run_as_user("purge", tree)) == []
 
     skip_days()
@@ -80,16 +80,22 @@ def test_purge_removes_only_unused_files():
     assert get_json("purge", tree, "--log")["file_count"] == 3
 
 
-@pytest.mark.xfail(reason="known issue; an election can replace the leader with the wrong clock", strict=False)
 def test_wrong_clock_of_the_leader_purges_no_new_file():
     start_cluster_with_clock()
     tree = get_mount_path(0, "scratch")
     tree.mkdir()
     run_epochfs("policy", "set", tree, "--purge-unused-after", "2d")
     (tree / "new").write_text("new")
-    SKIP_PATH.with_name(f"{SKIP_PATH.name}-{get_pid(find_leader('metadata'))}").touch()
+    leader_id = get_pid(find_leader_of_complete_service("metadata"))
+    (leader_skip_path := SKIP_PATH.with_name(f"{SKIP_PATH.name}-{leader_id}")).touch()
     # A closed file counts as open until its mount has released it.
     assert not poll_until(lambda: get_json("purge", tree)["file_count"] > 0, 10), "the new file was removed"
+    wait_until(lambda: get_json("purge", tree)["is_suspended"], 60, "the suspension")
+    assert "clocks of the metadata members differ" in run_as_user("purge", tree).stderr
+
+    leader_skip_path.unlink()
+    wait_until(lambda: not get_json("purge", tree)["is_suspended"], 60, "the end of the suspension")
+    assert (tree / "new").read_text() == "new"
 
 
 def test_bad_commands_change_nothing():

@@ -24,7 +24,7 @@ from harness.environment import BINARY, MIB, STATE_DIRECTORY, SetupError
 from harness.files import read_file, write_file
 from harness.operations import mount_outside_pid_namespace
 from harness.processes import Call, call_with_timeout, is_running, is_stopped, poll_until, run_program, wait_until
-from harness.replacement import Workload, replace_first_mount, replace_mount
+from harness.replacement import Program, Workload, replace_first_mount, replace_mount
 
 # The successor's log lines before its commit.
 STEPS = ["introducing the new session", "is_final=false", "is_final=true", "copied the mount's locks", "committing"]
@@ -143,3 +143,34 @@ def test_idle_descriptors_keep_their_state():
         return isinstance(call_with_timeout(lambda: os.sendfile(os.pipe()[1], mapped, 0, 1), 60), OSError)
 
     assert poll_until(has_no_pages, 60)
+
+
+def test_closed_files_that_the_kernel_knows_keep_their_state():
+    """There are more than one message of the handover holds, and some of them change while they are sent."""
+    start_cluster("--servers", "3", "--mounts", "2")
+    idle_names, busy_names = [f"idle-{index}" for index in range(2100)], [f"busy-{index}" for index in range(20)]
+    for name in idle_names + busy_names:
+        os.mknod(get_mount_path(0, name))
+    # These descriptors reach their inodes without a lookup, which would repair a missing entry.
+    descriptors = {name: os.open(get_mount_path(0, name), os.O_PATH) for name in idle_names[::10] + busy_names}
+
+    def grow_files(_):
+        for size in range(1 << 62):
+            for name in busy_names:
+                descriptor = os.open(f"/proc/self/fd/{descriptors[name]}", os.O_WRONLY | os.O_APPEND)
+                assert os.write(descriptor, b"x") == 1 and os.lseek(descriptor, 0, os.SEEK_CUR) == size + 1
+                os.close(descriptor)
+                yield
+
+    program = Program(grow_files, 0)
+    for _ in range(3):
+        replace_first_mount()
+        program.check_progress()
+    assert program.stop() == sum(len(read_file(get_mount_path(1, name))) for name in busy_names)
+    null_descriptor = os.open(os.devnull, os.O_WRONLY)
+    for name in idle_names[::10]:
+        descriptor = os.open(f"/proc/self/fd/{descriptors[name]}", os.O_RDONLY)
+        write_file(get_mount_path(1, name), b"x")
+        # `sendfile` ends at the kernel's size without a request.
+        assert os.sendfile(null_descriptor, descriptor, 0, 100) == 1
+        os.close(descriptor)

@@ -30,6 +30,20 @@ struct FetchSettings {
     unit_bytes: u64,
 }
 
+/// The numbers of bytes before and after a range that lie in the same coded ranges as its first and its last byte.
+#[derive(Clone, Copy, Default)]
+struct Margins(u64, u64);
+
+impl Margins {
+    /// Adds the bytes that the holders send anyway, because a checksum covers them together with bytes of `range`.
+    ///
+    /// The rest of a block belongs to the write of another mount, and would need requests to other holders.
+    fn widen_range(self, range: &Range<u64>) -> Range<u64> {
+        let blocks = align_range(range, BLOCK_SIZE_BYTES);
+        blocks.start.max(range.start.saturating_sub(self.0))..blocks.end.min(range.end + self.1)
+    }
+}
+
 /// Returns a future whose first poll starts `request` as a task.
 fn share_request<T: Clone + Send + Sync + 'static>(
     request: impl Future<Output = T> + Send + 'static,
@@ -61,24 +75,32 @@ impl Inode {
         if self.should_fetch_whole_extents(range, &window) {
             (window.end, settings.unit_bytes) = (get_request_window(layout, window.end - 1).end, MAX_EXTENT_BYTES);
         }
-        // The holders of coded data send whole blocks anyway.
         let is_coded = self.was_last_read_coded.load(Relaxed);
-        let aligned_window = align_range(&window, if is_coded { BLOCK_SIZE_BYTES } else { CACHE_ALIGNMENT_BYTES });
+        if is_coded && window == *range {
+            // Each further request would divide a fragment, whose holder then reads one block twice.
+            settings.unit_bytes = MAX_EXTENT_BYTES;
+        }
         // The first and the last block of a record can also belong to those of the other ranks on this client.
-        let shares_blocks = is_coded && plan.is_strided && self.count_handles() > 1;
+        let shared_record = plan.previous_record.as_ref().filter(|_| is_coded && self.has_several_files());
         let (cache, tag) = (&self.session.resources.read_cache, self.get_cache_tag());
         let mut entries = cache.lock_file(self.id, tag);
+        let aligned_window = match is_coded {
+            true => self.find_margins(&window).widen_range(&window),
+            false => align_range(&window, CACHE_ALIGNMENT_BYTES),
+        };
         let mut gaps = entries.list_gaps(self.id, aligned_window.start..aligned_window.end.min(size));
         // The alignment only widens a request that is needed anyway.
         gaps.retain(|gap| gap.start < window.end && gap.end > window.start);
         let mut new_fetches = self.fill_gaps(&mut entries, settings, gaps);
+        // The descriptors of later records are unknown. In a strided layout, each has the same position in its coded range.
+        let record_margins = shared_record.map(|record| self.find_margins(record)).unwrap_or_default();
         for record in plan.records.iter().filter(|record| record.start < size) {
-            let record = align_range(record, if shares_blocks { BLOCK_SIZE_BYTES } else { 1 });
+            let record = record_margins.widen_range(record);
             let gaps = entries.list_gaps(self.id, record.start..record.end.min(size));
             new_fetches.extend(self.fill_gaps(&mut entries, settings, gaps));
         }
         let fetches = entries.use_range(self.id, range.clone());
-        if let Some(start_offset) = plan.consumed_offset.filter(|_| !shares_blocks) {
+        if let Some(start_offset) = plan.consumed_offset.filter(|_| shared_record.is_none()) {
             cache.evict_consumed(&mut entries, self.id, start_offset..range.end);
         }
         entries.set_tag(self.id, tag);
@@ -91,6 +113,17 @@ impl Inode {
         new_fetches.into_iter().for_each(|fetch| drop(fetch.now_or_never()));
         next_locations.and_then(FutureExt::now_or_never);
         fetches
+    }
+
+    /// Returns the margins of `range`, as far as the cached descriptors show them.
+    fn find_margins(&self, range: &Range<u64>) -> Margins {
+        let mut entries = self.session.resources.read_cache.lock_locations();
+        let mut find_coded_range =
+            |offset: u64| entries.use_range(self.id, offset..offset + 1).pop()?.1.peek()?.find_range(offset);
+        Margins(
+            find_coded_range(range.start).map_or(0, |coded_range| range.start - coded_range.start),
+            find_coded_range(range.end - 1).map_or(0, |coded_range| coded_range.end - range.end),
+        )
     }
 
     /// Returns whether a read of `range`, with the read-ahead `window`, belongs to a stream that may need parity.

@@ -66,11 +66,7 @@ impl Inode {
             return Ok(false);
         }
         let region_end_offset = self.get_region(range.start).end;
-        while let answer = self.recall_answered.notified()
-            && self.state.lock().claims.has_unanswered_recall(region_end_offset)
-        {
-            answer.await;
-        }
+        self.wait_for_recall_answers(region_end_offset).await;
         let Some(grantor) = self.find_grantor(region_end_offset) else { return self.fetch_grantors(None).await };
         let required_range = range.start..range.end.min(region_end_offset);
         // The prediction can follow another task's write.
@@ -81,6 +77,14 @@ impl Inode {
         let request = self.build_claim_request(grantor.0, region_end_offset, required_range, optional_ranges);
         let claims = join(self.claim_required_range(grantor, request), self.claim_optional_ranges(regions));
         self.session.run_until_ended(claims).await?.0
+    }
+
+    async fn wait_for_recall_answers(&self, region_end_offset: u64) {
+        while let answer = self.recall_answered.notified()
+            && self.state.lock().claims.has_unanswered_recall(region_end_offset)
+        {
+            answer.await;
+        }
     }
 
     /// Starts to claim ascending `ranges` of `writer_count` writers, as far as no other session has them.
@@ -138,7 +142,7 @@ impl Inode {
 
     async fn claim_required_range(
         &self,
-        (grantor, ticket): (Grantor, ClaimTicket),
+        (grantor, mut ticket): (Grantor, ClaimTicket),
         mut request: RequestClaim,
     ) -> Result<bool, Error> {
         loop {
@@ -150,6 +154,15 @@ impl Inode {
             request.finished_recall_ids = recalls.iter().map(|recall| recall.id).collect();
             if try_join_all(recalls.into_iter().map(|recall| self.send_recall(recall))).await?.contains(&false) {
                 return Ok(false);
+            }
+            // A holder's request waits at the grantor until its own recall has ended, which voids its ticket. With that
+            // ticket, two sessions would take the range from each other forever, and discard each grant.
+            if is_safeguard_enabled(Safeguard::ClaimTicketRenewal) {
+                self.wait_for_recall_answers(request.region_end_offset).await;
+                match self.find_grantor(request.region_end_offset) {
+                    Some((current_grantor, new_ticket)) if current_grantor == grantor => ticket = new_ticket,
+                    _ => return Ok(true),
+                }
             }
         }
     }

@@ -44,6 +44,10 @@ impl Inode {
         Some(handle.handle_id)
     }
 
+    pub(super) fn has_several_files(&self) -> bool {
+        self.count_handles() > 1 || self.shared_handles.0.lock().iter().flatten().any(|handle| handle.file_count > 1)
+    }
+
     /// Like [`Self::release_handle`], but the handle stays open if another file uses it.
     pub async fn release_file(self: &Arc<Self>, handle_id: RequestId, known_error_count: u64) -> Result<(), Error> {
         let mut sync_result = None;

@@ -231,6 +231,7 @@ mod tests {
             allocation: Default::default(),
             is_high_priority: false,
             is_immutable: false,
+            has_immutable_flag: false,
             quota_id: None,
         }
     }

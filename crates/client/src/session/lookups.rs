@@ -104,7 +104,8 @@ impl Session {
     /// Counts a lookup until the guard is dropped, and returns whether it should join a batch.
     fn begin_lookup(&self) -> (impl Drop, bool) {
         let running_count = &self.lookups.running_count;
-        let is_busy = running_count.fetch_add(1, Ordering::Relaxed) >= MAX_SEPARATE_LOOKUP_COUNT;
+        let max_count = if self.is_leader_congested() { 1 } else { MAX_SEPARATE_LOOKUP_COUNT };
+        let is_busy = running_count.fetch_add(1, Ordering::Relaxed) >= max_count;
         let guard = scopeguard::guard((), |()| _ = running_count.fetch_sub(1, Ordering::Relaxed));
         (guard, is_busy && *self.feature_version.lock() >= FeatureVersion::V4)
     }
@@ -115,7 +116,8 @@ impl Session {
         if should_batch && names.len() <= MAX_BATCHED_NAME_COUNT {
             return self.join_batch((start_id, names)).await;
         }
-        self.query_with_leases(LookupPath(ResolvePath { session_id: Some(self.id), start_id, names })).await
+        let query = LookupPath(ResolvePath { session_id: Some(self.id), start_id, names });
+        self.time_round_trip(self.query_with_leases(query)).await
     }
 
     /// Returns the result of `query`. Only [`InodeQuery::PromptEntry`] can return committed attributes.
@@ -155,7 +157,7 @@ impl Session {
     async fn send_batch(self: &Arc<Self>, paths: &[Path]) -> Vec<PathResult> {
         record_coverage("lookup: batched");
         let (batch, path_indexes) = build_batch(paths);
-        match self.query_with_leases(batch).await {
+        match self.time_round_trip(self.query_with_leases(batch)).await {
             Ok(results) => path_indexes.iter().map(|indexes| collect_path_result(indexes, &results)).collect(),
             Err(error) => vec![Err(error); paths.len()],
         }

@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use epochfs_protocol::metadata::{
-    LeaderTime, MAX_BATCH_MUTATION_COUNT, MetadataError, Mutate, MutateBatch, Operation, Outcome,
+    Access, LeaderTime, MAX_BATCH_MUTATION_COUNT, MetadataError, Mutate, MutateBatch, Operation, Outcome,
 };
 use epochfs_runtime::record_coverage;
 use parking_lot::Mutex;
@@ -28,6 +28,7 @@ pub(super) fn is_batchable(operation: &Operation) -> bool {
         Create { .. }
             | CreateReserved { .. }
             | OpenEntry { create: Some(_), is_exclusive: true, .. }
+            | Open { access: Access::Read, .. }
             | Commit { .. }
             | Close { .. }
             | Unlink(..)
@@ -55,13 +56,14 @@ struct Queue {
     /// The number of those that are not releases.
     urgent_count: usize,
     in_flight_count: usize,
+    is_congested: bool,
 }
 
 impl Queue {
     /// Returns the mutations of the next batch, if it may start. Releases start none while another is in flight.
     fn take_batch(&mut self) -> Option<Vec<QueuedMutation>> {
         let is_urgent = self.urgent_count > 0 || self.mutations.len() >= MAX_BATCH_MUTATION_COUNT;
-        let limit = if is_urgent { MAX_IN_FLIGHT_COUNT } else { 1 };
+        let limit = if is_urgent && !self.is_congested { MAX_IN_FLIGHT_COUNT } else { 1 };
         if self.mutations.is_empty() || self.in_flight_count >= limit {
             return None;
         }
@@ -104,10 +106,12 @@ impl MutationBatches {
         &self,
         request: Mutate,
         deadline: Option<LeaderTime>,
+        is_congested: bool,
         send_batch: impl FnOnce(MutateBatch) -> F,
     ) -> Result<Outcome, Error> {
         let (sender, receiver) = oneshot::channel();
         self.update_queue(|queue| {
+            queue.is_congested = is_congested;
             queue.urgent_count += usize::from(request.operation.get_released_handle().is_none());
             queue.mutations.push_back(QueuedMutation { item: (request, deadline), sender });
         });
@@ -146,7 +150,7 @@ mod tests {
     }
 
     /// Submits `operations` at once, checks that each gets its own result, and returns the length of each batch.
-    async fn list_batch_lengths(operations: Vec<Operation>) -> Vec<usize> {
+    async fn list_batch_lengths(operations: Vec<Operation>, is_congested: bool) -> Vec<usize> {
         let (batches, lengths) = (MutationBatches::default(), Mutex::new(Vec::new()));
         let send_batch = async |MutateBatch(items)| {
             lengths.lock().push(items.len());
@@ -155,7 +159,7 @@ mod tests {
         };
         let attempts = operations.into_iter().zip(0..).map(async |(operation, index)| {
             let request = Mutate { session_id: SessionId(1), slot: 0, request_id: RequestId(index), operation };
-            let result = batches.attempt_mutation(request, None, &send_batch).await;
+            let result = batches.attempt_mutation(request, None, is_congested, &send_batch).await;
             assert_eq!(result, Ok(Outcome::ReservedIds(InodeId(index))));
         });
         join_all(attempts).await;
@@ -165,12 +169,13 @@ mod tests {
 
     #[tokio::test]
     async fn mutations_beyond_the_limit_of_batches_share_one() {
-        assert_eq!(list_batch_lengths(vec![build_unlink(); 20]).await, [1, 1, 1, 1, 16]);
+        assert_eq!(list_batch_lengths(vec![build_unlink(); 20], false).await, [1, 1, 1, 1, 16]);
+        assert_eq!(list_batch_lengths(vec![build_unlink(); 20], true).await, [1, 19]);
     }
 
     #[tokio::test]
     async fn releases_join_the_next_mutation_or_wait_for_the_last_batch() {
         let operations = [build_release, build_release, build_release, build_unlink, build_release, build_release];
-        assert_eq!(list_batch_lengths(operations.map(|build| build()).into()).await, [1, 3, 2]);
+        assert_eq!(list_batch_lengths(operations.map(|build| build()).into(), false).await, [1, 3, 2]);
     }
 }

@@ -1,5 +1,7 @@
 //! Sends mutations: their slots, their deadlines and their withdrawal.
 
+use std::pin::pin;
+use std::task::Poll;
 use std::time::Duration;
 
 use epochfs_protocol::metadata::{
@@ -9,12 +11,16 @@ use epochfs_runtime::{expect_more_events, get_boot_time, record_coverage};
 use epochfs_types::{FeatureVersion, RequestId};
 
 use super::mutation_batches::is_batchable;
+use super::slot_permits::FilePermit;
 use super::{RequestGuard, Session};
 use crate::Error;
 use crate::call_token::{begin_request, end_request, run_until_withdrawn};
 
 /// Time within which the leader must propose a change. It doubles each time that the leader has needed longer.
 const INITIAL_PROPOSAL_TIMEOUT: Duration = Duration::from_millis(500);
+/// It starts at this many recent round trips, if they are longer. A change waits for one before its batch starts.
+const PROPOSAL_ROUND_TRIP_COUNT: u32 = 4;
+const MAX_INITIAL_PROPOSAL_TIMEOUT: Duration = Duration::from_secs(4);
 
 /// No lock request has this ID, so the operation has no effect. No change has its outcome.
 const EMPTY_OPERATION: Operation = Operation::CancelLock { inode_id: InodeId::ROOT, lock_request_id: RequestId(0) };
@@ -68,6 +74,18 @@ fn is_withdrawable(operation: &Operation) -> bool {
     )
 }
 
+/// Returns the directory of `operation`, if it changes one entry, and normally waits for nothing but that directory.
+fn find_changed_directory(operation: &Operation) -> Option<InodeId> {
+    use Operation::*;
+    match operation {
+        Create { entry, .. }
+        | CreateReserved { entry, .. }
+        | OpenEntry { entry, create: Some(_), is_exclusive: true, .. }
+        | Unlink(entry, _) => Some(entry.parent_id),
+        _ => None,
+    }
+}
+
 impl Session {
     /// Applies `operation` once. It is not cancel-safe, so it must run inside [`super::run_to_completion`] or its own
     /// task.
@@ -108,29 +126,46 @@ impl Session {
         Ok((result?, guard))
     }
 
+    fn may_batch(&self, operation: &Operation) -> bool {
+        is_batchable(operation) && *self.feature_version.lock() >= FeatureVersion::V4
+    }
+
     /// Returns `Pending` if `request` must be sent by itself.
     async fn attempt_in_batch(&self, request: &Mutate, deadline: Option<LeaderTime>) -> Result<Outcome, Error> {
-        if !is_batchable(&request.operation) || *self.feature_version.lock() < FeatureVersion::V4 {
+        if !self.may_batch(&request.operation) {
             return Err(MetadataError::Pending.into());
         }
-        let send_batch = async |batch| self.resources.attempt_metadata_call(&batch).await;
-        let attempt = self.mutation_batches.attempt_mutation(request.clone(), deadline, send_batch);
+        let send_batch = async |batch| self.time_round_trip(self.resources.attempt_metadata_call(&batch)).await;
+        let is_congested = self.is_leader_congested();
+        let attempt = self.mutation_batches.attempt_mutation(request.clone(), deadline, is_congested, send_batch);
         self.observe_result(self.run_until_ended(attempt).await?)
     }
 
     /// Sends `message` with a new deadline each time, until it has a result or the current call is withdrawn.
     async fn send_change(&self, message: &mut MutateBefore) -> Result<Outcome, Error> {
-        let (mut timeout, mut has_waited) = (INITIAL_PROPOSAL_TIMEOUT, false);
+        let mut timeout = (self.round_trips.lock().estimate_round_trip(get_boot_time()) * PROPOSAL_ROUND_TRIP_COUNT)
+            .clamp(INITIAL_PROPOSAL_TIMEOUT, MAX_INITIAL_PROPOSAL_TIMEOUT);
+        let mut is_separate = !self.may_batch(&message.request.operation);
+        let (mut directory_id, mut directory_turn) = (find_changed_directory(&message.request.operation), None);
         while let deadline = get_boot_time() + timeout
             && begin_request(deadline).is_ok()
         {
             message.deadline = self.leader_clock.lock().convert_time(deadline);
-            let result = match has_waited {
+            let result = match is_separate {
                 true => self.observe_result(self.run_until_ended(self.resources.attempt_metadata_call(message)).await?),
                 false => self.attempt_in_batch(&message.request, Some(message.deadline)).await,
             };
             match result {
-                Err(Error::Metadata(MetadataError::Pending)) => has_waited = true,
+                Err(Error::Metadata(MetadataError::Pending)) => match directory_id.take().filter(|_| !is_separate) {
+                    Some(directory_id) => {
+                        directory_turn = Box::pin(self.take_directory_turn(directory_id)).await;
+                        is_separate = directory_turn.is_some();
+                    }
+                    None => {
+                        drop(directory_turn.take());
+                        is_separate = true;
+                    }
+                },
                 Err(Error::Metadata(MetadataError::Expired(leader_time))) => {
                     if leader_time.term == message.deadline.term {
                         timeout = timeout.saturating_mul(2);
@@ -145,7 +180,20 @@ impl Session {
                 }
             }
         }
+        drop(directory_turn);
         Box::pin(self.find_withdrawn_result(&message.request)).await
+    }
+
+    /// Returns the turn to wait at the leader for the recall of a directory. If another change has the turn, it returns
+    /// `None` after that one's wait, or after the withdrawal of the call. The caller then joins a batch again.
+    async fn take_directory_turn(&self, directory_id: InodeId) -> Option<FilePermit<'_>> {
+        let mut acquisition = pin!(self.slot_permits.acquire_directory_turn(directory_id));
+        if let Poll::Ready(turn) = futures::poll!(&mut acquisition) {
+            return Some(turn);
+        }
+        record_coverage("mutation: waited for another one's recall");
+        drop(run_until_withdrawn(acquisition).await);
+        None
     }
 
     /// Returns the result of `request` if it was applied. Otherwise it keeps every copy of it from being applied.

@@ -105,6 +105,11 @@ impl SlotPermits {
         self.acquire_file_permit((inode_id, Some(vec![b'/', is_writable.into()])), 1).await
     }
 
+    /// Waits for the earlier change of an entry of `directory_id` that the leader has refused in a batch.
+    pub async fn acquire_directory_turn(&self, directory_id: InodeId) -> FilePermit<'_> {
+        self.acquire_file_permit((directory_id, Some(vec![b'/'])), 1).await
+    }
+
     async fn acquire_file_permit(&self, key: FileKey, permit_count: usize) -> FilePermit<'_> {
         let create_semaphore = || Arc::new(Semaphore::new(permit_count));
         let semaphore = self.files.lock().entry(key.clone()).or_insert_with(create_semaphore).clone();

@@ -23,6 +23,11 @@ pub struct CodedLocations {
 }
 
 impl CodedLocations {
+    /// Returns the contiguous bytes of one extent that contain `offset`.
+    pub fn find_range(&self, offset: u64) -> Option<Range<u64>> {
+        self.extents.iter().flat_map(|extent| &extent.ranges).find(|range| range.contains(&offset)).cloned()
+    }
+
     /// Returns the parts of the extents that lie in `range`, if they cover all of it.
     fn select_extents(&self, range: &Range<u64>) -> Option<Vec<CodedExtent>> {
         let clip_extent = |CodedExtent { version, descriptor, ranges }: &CodedExtent| {

@@ -105,6 +105,8 @@ struct Listing {
     bytes: u64,
     /// Number of directories that could not be examined.
     skipped_directory_count: u64,
+    /// Whether files were kept because the clocks of the metadata members disagree.
+    is_suspended: bool,
     #[serde(skip)]
     is_json: bool,
     #[serde(skip)]
@@ -162,12 +164,16 @@ impl PurgeArguments {
             file_count: 0,
             bytes: 0,
             skipped_directory_count: 0,
+            is_suspended: false,
             is_json: global.json,
             shows_times: self.log,
         };
         self.list_files(&mut listing).with_context(|| format!("cannot purge {}", format_path(&self.directory)))?;
         let action = if self.dry_run { "Would remove" } else { "Removed" };
         print_message(format_args!("{action} {} files with {}", listing.file_count, format_bytes(listing.bytes)));
+        if listing.is_suspended {
+            print_message("Purges are suspended, because the clocks of the metadata members differ by over an hour");
+        }
         global.print_result(&listing, |_| String::new())?;
         ensure!(listing.skipped_directory_count == 0, "{} directories were skipped", listing.skipped_directory_count);
         Ok(())
@@ -215,6 +221,7 @@ impl PurgeArguments {
         let (mut subdirectories, mut next_cookie) = (Vec::new(), Some(0));
         while let Some(cookie) = next_cookie {
             let page: UnusedPage = send_query(directory, Query::ListUnusedFiles(cookie))?;
+            listing.is_suspended |= page.is_suspended;
             if self.dry_run {
                 listing.add_files(path, page.files, None)?;
             } else if !page.files.is_empty() {

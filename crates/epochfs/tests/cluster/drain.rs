@@ -79,10 +79,12 @@ fn dry_run_predicts_the_moved_bytes_of_a_coded_checkpoint() {
     Checkpoint::new(1, 256 * MIB).write(&cluster);
     cluster.run_local("add-server", &["--standby"]);
     wait_until("the servers have reported their usage", || crate::space::sum_stored_bytes(&cluster) == 3 * 256 * MIB);
-    // Under 2+2, fragments have twice the coded bytes. A few more can remain from failed puts.
+    // Each member reserves a copy of a coded extent. The fragments would also count those of abandoned writes.
     wait_until("the primaries have reported the coded data", || {
-        let coding = &cluster.get_status()["coding"];
-        coding["fragment_bytes"].as_f64().unwrap() <= 2.4 * coding["coded_bytes"].as_f64().unwrap()
+        let status = cluster.get_status();
+        let servers = status["servers"].as_array().unwrap().iter();
+        let reserved_bytes: u64 = servers.map(|server| server["coding"]["reserved_bytes"].as_u64().unwrap()).sum();
+        reserved_bytes == 3 * status["coding"]["coded_bytes"].as_u64().unwrap()
     });
     let preview = cluster.run_json(&["server", "add", "storage-4", "--drain", "storage-0", "--dry-run"]);
     cluster.run_command(&["server", "add", "storage-4", "--drain", "storage-0", "--wait"]);

@@ -16,6 +16,7 @@ mod killed_calls;
 mod locks;
 mod page_leases;
 mod permissions;
+mod replacement;
 mod saved_reads;
 mod short_writes;
 mod stale_permissions;

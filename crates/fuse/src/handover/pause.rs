@@ -8,16 +8,20 @@ use std::time::{Duration, Instant};
 
 use epochfs_runtime::run_blocking;
 use futures::future::join_all;
+use rustc_hash::FxHashSet;
 
 use super::Obstacle;
 use super::reader_pause::StoppedReaders;
 use super::snapshot::MountSnapshot;
 use crate::caller::is_thread_alive;
+use crate::kernel_file::KernelFile;
 use crate::mount_state::MountState;
 use crate::request_gate::{GateMode, RequestGate};
 use crate::thread_progress::wait_until_woken;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(2);
+/// Files whose callers are awaited together.
+const CHECKED_FILE_COUNT: usize = 16_384;
 
 /// Dropping it opens the gate.
 pub(super) struct GateGuard<'a>(pub &'a RequestGate);
@@ -95,25 +99,25 @@ impl MountState {
             return Err(obstacle.clone());
         }
         let readers = self.reader_pause.stop_readers(root.clone()).await.map_err(|error| error.to_string())?;
+        *obstacle = "the kernel's inodes change faster than they can be sent".to_owned();
         let state = self.clone();
         let snapshot = run_blocking(move || state.take_snapshot()).await?;
         *obstacle = "a caller has not run since its last reply".to_owned();
-        self.wait_for_callers().await;
+        let files = self.kernel_files.list_changed_files();
+        futures::join!(wait_for_callers(&files), self.removals.wait_until_applied());
         Ok((snapshot, readers))
     }
+}
 
-    /// Waits until the kernel has applied the replies whose effects the successor would not expect.
-    async fn wait_for_callers(&self) {
-        let files = self.kernel_files.list_files();
-        let mut thread_ids = Vec::from_iter(files.iter().flat_map(|file| file.list_unconfirmed_callers()));
-        thread_ids.sort_unstable();
-        thread_ids.dedup();
-        thread_ids.retain(|thread_id| *thread_id == 0 || is_thread_alive(*thread_id));
-        let start_time = Instant::now();
-        futures::join!(
-            join_all(thread_ids.into_iter().map(|thread_id| wait_until_woken(thread_id, start_time, || false))),
-            join_all(files.iter().map(|file| file.wait_for_reply_users())),
-            self.removals.wait_until_applied(),
-        );
+/// Waits until the kernel has applied the replies about `files` whose effects the successor would not expect.
+pub(super) async fn wait_for_callers(files: &[Arc<KernelFile>]) {
+    let mut thread_ids = FxHashSet::default();
+    for files in files.chunks(CHECKED_FILE_COUNT) {
+        thread_ids.extend(files.iter().flat_map(|file| file.list_unconfirmed_callers()));
+        join_all(files.iter().map(|file| file.wait_for_reply_users())).await;
+        tokio::task::yield_now().await;
     }
+    thread_ids.retain(|thread_id| *thread_id == 0 || is_thread_alive(*thread_id));
+    let start_time = Instant::now();
+    join_all(thread_ids.into_iter().map(|thread_id| wait_until_woken(thread_id, start_time, || false))).await;
 }

@@ -15,6 +15,7 @@ use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::channel::Channel;
+use super::inode_tables::TableTransfer;
 use super::pause::GateGuard;
 use super::{
     COMMITTED, HandoverError, Instruction, Introduction, MAX_PAUSE_LIMIT, MountOrigin, Obstacle, Offer, PREPARED,
@@ -130,9 +131,11 @@ impl Shared {
             ))
         };
         let mut obstacle = Obstacle::from("the successor has not opened the files");
+        let table_transfer = TableTransfer::start(state);
         loop {
             state.check_lasting_obstacles().map_err(HandoverError::Refused)?;
             let opening = async {
+                table_transfer.send_changes(channel).await?;
                 channel.send_message(&Instruction::Prepare(state.list_file_references())).await?;
                 channel.receive_signal(PREPARED).await
             };

@@ -6,20 +6,19 @@
 
 use std::sync::Arc;
 
-use epochfs_client::File;
 use epochfs_client::metadata::InodeId;
+use epochfs_client::{File, FlagPin};
 use epochfs_types::{Epoch, FeatureVersion, SessionId};
 use fuser::FileHandle;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
+use super::inode_tables::{InodeChanges, ReceivedTables};
 use super::{FileReference, Obstacle};
 use crate::caller::SystemCall;
 use crate::io_uring::IoUringSnapshot;
-use crate::kernel_file::KernelFilesSnapshot;
-use crate::kernel_inodes::KernelInodeTable;
+use crate::kernel_file::{KernelFile, KernelFilesSnapshot};
 use crate::kernel_nodes::NodeTables;
-use crate::kernel_permissions::PermissionTable;
 use crate::mount_state::MountState;
 use crate::open_file::FileSnapshot;
 use crate::open_inode::InodeSnapshot;
@@ -35,8 +34,7 @@ pub(super) struct MountSnapshot {
     pub files: Vec<FileSnapshot>,
     pub open_inodes: FxHashMap<InodeId, InodeSnapshot>,
     kernel_files: KernelFilesSnapshot,
-    kernel_inodes: KernelInodeTable,
-    kernel_permissions: PermissionTable,
+    inode_changes: InodeChanges,
     nodes: NodeTables,
     generations: Vec<(InodeId, u64, bool)>,
     failed_calls: Vec<(u32, Option<SystemCall>)>,
@@ -62,8 +60,6 @@ impl MountState {
         let Self {
             client,
             files,
-            kernel_inodes,
-            kernel_permissions,
             inspector,
             io_uring,
             generations,
@@ -73,6 +69,9 @@ impl MountState {
             nodes,
             pending_moves,
             repeated_calls,
+            // `list_unsent_changes` reads them.
+            kernel_inodes: _,
+            kernel_permissions: _,
             // It is empty from feature version 4.
             refused_acls: _,
             // The pause waits for them.
@@ -110,9 +109,8 @@ impl MountState {
             last_handle: files.allocate_handle().0,
             files: open_files.iter().map(|file| file.take_snapshot()).collect::<Result<_, _>>()?,
             open_inodes,
-            kernel_files: kernel_files.take_snapshot()?,
-            kernel_inodes: kernel_inodes.take_snapshot(),
-            kernel_permissions: kernel_permissions.take_snapshot(),
+            kernel_files: kernel_files.take_snapshot(),
+            inode_changes: self.list_unsent_changes()?,
             nodes: nodes.take_snapshot(),
             generations: generations.take_snapshot(),
             failed_calls: repeated_calls.take_snapshot()?,
@@ -121,8 +119,15 @@ impl MountState {
         })
     }
 
-    /// Fills a new state, whose gate is frozen. `files` has each handle of `snapshot`.
-    pub(super) fn restore_snapshot(self: &Arc<Self>, snapshot: MountSnapshot, mut files: FxHashMap<FileHandle, File>) {
+    /// Fills a new state, whose gate is frozen. `files` has each handle of `snapshot`, and `pins` each pinned one.
+    /// The result includes every open file.
+    pub(super) fn restore_snapshot(
+        self: &Arc<Self>,
+        snapshot: MountSnapshot,
+        mut tables: ReceivedTables,
+        mut files: FxHashMap<FileHandle, File>,
+        mut pins: FxHashMap<FileHandle, FlagPin>,
+    ) -> Vec<Arc<KernelFile>> {
         let MountSnapshot {
             session_id: _,
             epoch: _,
@@ -131,18 +136,16 @@ impl MountState {
             files: file_snapshots,
             mut open_inodes,
             kernel_files,
-            kernel_inodes,
-            kernel_permissions,
+            inode_changes,
             nodes,
             generations,
             failed_calls,
             io_uring,
             has_foreign_callers,
         } = snapshot;
-        self.renew_guard_table();
-        self.restore_kernel_files(kernel_files);
-        self.kernel_inodes.restore_snapshot(kernel_inodes);
-        self.kernel_permissions.restore_snapshot(kernel_permissions);
+        self.kernel_files.restore_snapshot(kernel_files);
+        let changed_files = tables.apply_changes(self, inode_changes);
+        tables.install_tables(self);
         self.nodes.restore_snapshot(nodes);
         self.generations.restore_snapshot(generations);
         failed_calls.into_iter().for_each(|(thread_id, call)| self.repeated_calls.record_failure(thread_id, call));
@@ -153,10 +156,12 @@ impl MountState {
         self.files.skip_handles(last_handle);
         for snapshot in file_snapshots {
             let FileReference { handle, inode_id, .. } = snapshot.reference;
-            let file = self.restore_file(snapshot, files.remove(&handle).expect("the successor has opened each file"));
+            let file = files.remove(&handle).expect("the successor has opened each file");
+            let file = self.restore_file(snapshot, file, pins.remove(&handle));
             if let Some(snapshot) = open_inodes.remove(&inode_id) {
                 file.get_inode().restore_snapshot(snapshot);
             }
         }
+        changed_files
     }
 }

@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use epochfs_client::{Client, File, OpenOptions};
+use epochfs_client::{Client, File, FlagPin, OpenOptions};
 use epochfs_types::FeatureVersion;
 use fuser::FileHandle;
 use futures::future::join_all;
@@ -21,6 +21,7 @@ use rustix::process::{Pid, PidfdFlags, Signal};
 use tokio::net::UnixStream;
 
 use super::channel::Channel;
+use super::inode_tables::ReceivedTables;
 use super::snapshot::MountSnapshot;
 use super::{
     COMMITTED, FileReference, HandoverError, Instruction, Introduction, MountOrigin, Offer, PREPARED,
@@ -133,12 +134,13 @@ impl Predecessor {
         tracing::debug!(%session_id, "introducing the new session");
         channel.send_message(&Introduction { session_id, max_pause }).await?;
 
-        let (snapshot, files) = receive_snapshot(&client, &mut channel).await?;
+        let mut tables = ReceivedTables::default();
+        let (snapshot, files, pins) = receive_snapshot(&state, &mut channel, &mut tables).await?;
         let (former_session_id, fence_id) = (snapshot.session_id, snapshot.fence_id);
         let watched_inodes = snapshot.open_inodes.iter().filter(|(_, inode)| inode.is_watching_size);
         let watched_inode_ids = Vec::from_iter(watched_inodes.map(|(inode_id, _)| *inode_id));
         state.gate.start_round(GateMode::Frozen);
-        state.restore_snapshot(snapshot, files);
+        let kernel_files = state.restore_snapshot(snapshot, tables, files, pins);
         let check_fence = || require(read_fence_id(&guard_table)? == fence_id, || "its session has expired".to_owned());
         check_fence()?;
         require(client.find_clean_session() == Some(session_id), || "the new session has ended".to_owned())?;
@@ -158,8 +160,7 @@ impl Predecessor {
             epochfs_runtime::start_detached_task(async move { drop(file.get_file().watch_size().await) });
         }
         // Other mounts' saves wait for the former session until the kernel has their sizes.
-        let size_updates =
-            Vec::from_iter(state.kernel_files.list_files().iter().filter_map(|file| file.start_size_update()));
+        let size_updates = Vec::from_iter(kernel_files.iter().filter_map(|file| file.start_size_update()));
         client.end_peer_session(former_session_id, async { drop(join_all(size_updates).await) });
         let mount = Mount::run_session(mount_point, state, connection, (session, offer.handshake), options)?;
         Ok((mount, wait_for_exit(process, client)))
@@ -173,37 +174,48 @@ async fn wait_for_exit(process: OwnedFd, client: Client) {
 }
 
 type OpenFiles = FxHashMap<FileHandle, File>;
+type FlagPins = FxHashMap<FileHandle, FlagPin>;
 
-/// Follows the predecessor's instructions until it has paused, and returns its state with its files and locks.
-async fn receive_snapshot(client: &Client, channel: &mut Channel) -> Result<(MountSnapshot, OpenFiles), HandoverError> {
-    let mut files = OpenFiles::default();
+/// Follows the predecessor's instructions until it has paused, and returns its state with its files, locks and pins.
+async fn receive_snapshot(
+    state: &Arc<MountState>,
+    channel: &mut Channel,
+    tables: &mut ReceivedTables,
+) -> Result<(MountSnapshot, OpenFiles, FlagPins), HandoverError> {
+    let (client, mut files) = (&state.client, OpenFiles::default());
     loop {
-        let instruction = channel.receive_message().await.map_err(convert_channel_error)?;
-        let is_final = matches!(instruction, Instruction::TakeOver(_));
-        let references = match &instruction {
-            Instruction::Refuse(obstacle) => return Err(HandoverError::Refused(obstacle.clone())),
-            Instruction::Prepare(references) => references.clone(),
-            Instruction::TakeOver(snapshot) => snapshot.files.iter().map(|file| file.reference).collect(),
+        let (references, snapshot) = match channel.receive_message().await.map_err(convert_channel_error)? {
+            Instruction::Refuse(obstacle) => return Err(HandoverError::Refused(obstacle)),
+            Instruction::UpdateInodes(changes) => {
+                tables.apply_changes(state, changes);
+                continue;
+            }
+            Instruction::Prepare(references) => (references, None),
+            Instruction::TakeOver(snapshot) => {
+                (snapshot.files.iter().map(|file| file.reference).collect(), Some(snapshot))
+            }
         };
+        let is_final = snapshot.is_some();
         tracing::debug!(file_count = references.len(), is_final, "opening the mount's files");
         let work = async {
             let result = open_files(client, &mut files, references).await;
             // Before the pause, the predecessor may have closed a file since.
-            let Instruction::TakeOver(snapshot) = &instruction else { return Ok(()) };
+            let Some(snapshot) = &snapshot else { return Ok(FlagPins::default()) };
             result?;
             client.get_storage_client().get_routing(snapshot.epoch).await;
-            copy_locks(&files, snapshot).await
+            copy_locks(&files, snapshot).await?;
+            copy_pins(&files, snapshot).await
         };
         let result = tokio::select! {
             result = work => result,
             // The predecessor sends something meanwhile only if it gives up.
             () = channel.wait_for_input() => continue,
         };
-        result?;
-        match instruction {
-            Instruction::TakeOver(snapshot) => return Ok((*snapshot, files)),
+        let pins = result?;
+        match snapshot {
+            Some(snapshot) => return Ok((*snapshot, files, pins)),
             // If the predecessor has given up, its next message says why.
-            _ => _ = channel.send_signal(PREPARED),
+            None => _ = channel.send_signal(PREPARED),
         }
     }
 }
@@ -244,4 +256,15 @@ async fn copy_locks(files: &OpenFiles, snapshot: &MountSnapshot) -> Result<(), H
     stream::iter(Vec::from_iter(copies)).buffer_unordered(MAX_CONCURRENT_REQUEST_COUNT).try_collect::<()>().await?;
     tracing::debug!("copied the mount's locks");
     Ok(())
+}
+
+/// The predecessor keeps its own pins until its session ends, so the files have been immutable throughout.
+async fn copy_pins(files: &OpenFiles, snapshot: &MountSnapshot) -> Result<FlagPins, HandoverError> {
+    let pinned_files = snapshot.files.iter().filter(|file| file.cached_reader_id.is_some());
+    let copies = pinned_files.map(|file| file.reference).map(async |FileReference { handle, inode_id, .. }| {
+        let pin = files[&handle].pin_immutable_flag().await?;
+        let message = || format!("its open file with the inode {inode_id} has lost its immutable flag");
+        Ok((handle, pin.ok_or_else(|| HandoverError::Refused(message()))?))
+    });
+    stream::iter(Vec::from_iter(copies)).buffer_unordered(MAX_CONCURRENT_REQUEST_COUNT).try_collect().await
 }

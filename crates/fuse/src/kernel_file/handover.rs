@@ -12,16 +12,20 @@ use serde::{Deserialize, Serialize};
 
 use super::table::Entry;
 use super::{DriverState, KernelFile, KernelFiles};
-use crate::handover::Obstacle;
 use crate::handover::encodings::FileAttrEncoding;
+use crate::handover::{Obstacle, TableChanges, TrackedTable};
 use crate::mount_state::MountState;
 
 #[derive(Serialize, Deserialize)]
 pub struct KernelFilesSnapshot {
-    /// Each inode with its lookup count.
-    entries: Vec<(InodeId, u64, Option<KernelFileSnapshot>)>,
     refuses_page_reads: bool,
     may_splice_padding: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct KernelFileEntry {
+    lookup_count: u64,
+    file: Option<KernelFileSnapshot>,
 }
 
 /// It has the fields of [`IdleState`].
@@ -126,44 +130,125 @@ impl KernelFile {
     }
 }
 
+impl Entry {
+    fn take_snapshot(&self) -> Result<KernelFileEntry, Obstacle> {
+        let Self { lookup_count, file } = self;
+        Ok(KernelFileEntry {
+            lookup_count: *lookup_count,
+            file: file.as_deref().map(KernelFile::take_snapshot).transpose()?,
+        })
+    }
+
+    /// Returns the snapshot if the file is closed and idle, and only the table refers to it. Its next user then marks it as changed.
+    fn take_snapshot_if_unused(&self) -> Option<KernelFileEntry> {
+        let is_unreferenced = self.file.as_ref().is_none_or(|file| Arc::strong_count(file) == 1);
+        let entry = is_unreferenced.then(|| self.take_snapshot())?.ok()?;
+        entry.file.as_ref().is_none_or(|file| file.open_count == 0).then_some(entry)
+    }
+}
+
 impl KernelFiles {
-    pub fn take_snapshot(&self) -> Result<KernelFilesSnapshot, Obstacle> {
+    pub fn take_snapshot(&self) -> KernelFilesSnapshot {
         let Self {
-            entries,
             refuses_page_reads,
             may_splice_padding,
+            // They are sent as changes.
+            entries: _,
             // The handshake gives it.
             has_late_page_writes: _,
             runtime: _,
             own_threads: _,
             page_read_count: _,
         } = self;
-        let entries = entries.lock().clone().into_iter().map(|(inode_id, Entry { lookup_count, file })| {
-            Ok((inode_id, lookup_count, file.map(|file| file.take_snapshot()).transpose()?))
-        });
-        Ok(KernelFilesSnapshot {
-            entries: entries.collect::<Result<_, Obstacle>>()?,
+        KernelFilesSnapshot {
             refuses_page_reads: refuses_page_reads.load(Ordering::SeqCst),
             may_splice_padding: may_splice_padding.load(Ordering::SeqCst),
-        })
+        }
+    }
+
+    pub fn restore_snapshot(
+        &self,
+        KernelFilesSnapshot { refuses_page_reads, may_splice_padding }: KernelFilesSnapshot,
+    ) {
+        self.refuses_page_reads.store(refuses_page_reads, Ordering::SeqCst);
+        self.may_splice_padding.store(may_splice_padding, Ordering::SeqCst);
+    }
+
+    pub fn set_tracking(&self, is_enabled: bool) {
+        self.entries.lock().set_tracking(is_enabled);
+    }
+
+    /// The caller must pass each ID to [`Self::copy_unused_entries`].
+    pub fn take_changed_ids(&self) -> Vec<InodeId> {
+        self.entries.lock().take_changed_keys()
+    }
+
+    /// Copies those of `inode_ids` that are unused, and adds their files to `copied_files`. The others stay changed.
+    pub fn copy_unused_entries(
+        &self,
+        inode_ids: &[InodeId],
+        copied_files: &mut Vec<Arc<KernelFile>>,
+    ) -> TableChanges<InodeId, KernelFileEntry> {
+        let (mut entries, mut changes) = (self.entries.lock(), Vec::new());
+        for &inode_id in inode_ids {
+            match entries.get(&inode_id).map(|entry| (entry, entry.take_snapshot_if_unused())) {
+                None => changes.push((inode_id, None)),
+                Some((_, None)) => entries.mark_changed(inode_id),
+                Some((entry, snapshot)) => {
+                    copied_files.extend(entry.file.clone());
+                    changes.push((inode_id, snapshot));
+                }
+            }
+        }
+        changes
+    }
+
+    fn list_changed_entries(&self) -> TableChanges<InodeId, Entry> {
+        let entries = self.entries.lock();
+        entries.copy_entries(&entries.list_changed_keys())
+    }
+
+    /// Returns the files of which the successor has no current copy. They include all that are in use.
+    pub fn list_changed_files(&self) -> Vec<Arc<KernelFile>> {
+        self.list_changed_entries().into_iter().filter_map(|(_, entry)| entry?.file).collect()
+    }
+
+    pub fn copy_changed_entries(&self) -> Result<TableChanges<InodeId, KernelFileEntry>, Obstacle> {
+        let entries = self.list_changed_entries().into_iter();
+        entries.map(|(inode_id, entry)| Ok((inode_id, entry.as_ref().map(Entry::take_snapshot).transpose()?))).collect()
+    }
+
+    pub fn install_files(&self, files: ReceivedFiles) {
+        *self.entries.lock() = files.0;
+    }
+}
+
+/// The entries that a successor has received.
+#[derive(Default)]
+pub struct ReceivedFiles(TrackedTable<InodeId, Entry>);
+
+impl ReceivedFiles {
+    /// Returns the files that it has created.
+    pub fn apply_changes(
+        &mut self,
+        mount: &Arc<MountState>,
+        changes: TableChanges<InodeId, KernelFileEntry>,
+    ) -> Vec<Arc<KernelFile>> {
+        let restore_entry = |KernelFileEntry { lookup_count, file }| Entry {
+            lookup_count,
+            file: file.map(|snapshot| KernelFile::restore_snapshot(mount, snapshot)),
+        };
+        let changes = Vec::from_iter(changes.into_iter().map(|(inode_id, entry)| (inode_id, entry.map(restore_entry))));
+        let files = changes.iter().filter_map(|(_, entry)| entry.as_ref()?.file.clone()).collect();
+        self.0.apply_changes(changes);
+        files
     }
 }
 
 impl MountState {
-    pub fn restore_kernel_files(self: &Arc<Self>, snapshot: KernelFilesSnapshot) {
-        let (KernelFilesSnapshot { entries, refuses_page_reads, may_splice_padding }, files) =
-            (snapshot, &self.kernel_files);
-        files.refuses_page_reads.store(refuses_page_reads, Ordering::SeqCst);
-        files.may_splice_padding.store(may_splice_padding, Ordering::SeqCst);
-        for (inode_id, lookup_count, file) in entries {
-            let file = file.map(|snapshot| KernelFile::restore_snapshot(self, snapshot));
-            files.entries.lock().insert(inode_id, Entry { lookup_count, file });
-        }
-    }
-
-    /// Writes and drops all pages, and releases their leases.
+    /// Writes and drops all pages, and releases their leases. A handover must be running.
     pub async fn release_page_leases(&self) {
-        let files = self.kernel_files.list_files().into_iter();
+        let files = self.kernel_files.list_changed_files().into_iter();
         join_all(files.filter(|file| file.state.lock().cache.get_lease().is_some()).map(KernelFile::release_lease))
             .await;
     }

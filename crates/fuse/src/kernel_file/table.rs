@@ -1,5 +1,6 @@
 //! The regular files that the kernel has looked up and not forgotten.
 
+use std::collections::hash_map;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
@@ -7,11 +8,11 @@ use epochfs_client::metadata::InodeId;
 use epochfs_kernel_cache::KernelProperties;
 use fuser::{FileAttr, Version};
 use parking_lot::Mutex;
-use rustc_hash::FxHashMap;
 use tokio::runtime::Handle;
 
 use super::KernelFile;
 use super::own_descriptors::OwnThreads;
+use crate::handover::TrackedTable;
 use crate::mount_state::MountState;
 
 /// From this protocol version on (Linux 6.18), a page is known to stay under writeback until its `WRITE` has its reply.
@@ -25,7 +26,8 @@ pub(super) struct Entry {
 }
 
 pub struct KernelFiles {
-    pub(super) entries: Mutex<FxHashMap<InodeId, Entry>>,
+    /// Whoever gets a file can change it, so each such access counts as a change.
+    pub(super) entries: Mutex<TrackedTable<InodeId, Entry>>,
     pub(super) has_late_page_writes: AtomicBool,
     pub(super) runtime: Handle,
     pub(super) own_threads: OwnThreads,
@@ -61,19 +63,23 @@ impl KernelFiles {
     }
 
     pub fn find_file(&self, inode_id: InodeId) -> Option<Arc<KernelFile>> {
-        self.entries.lock().get(&inode_id)?.file.clone()
+        self.entries.lock().get_mut(&inode_id)?.file.clone()
     }
 
     pub fn list_files(&self) -> Vec<Arc<KernelFile>> {
-        self.entries.lock().values().filter_map(|entry| entry.file.clone()).collect()
+        self.entries.lock().values_mut().filter_map(|entry| entry.file.clone()).collect()
     }
 
     /// Returns whether the kernel has evicted the inode of a regular file.
     pub fn forget_lookups(&self, inode_id: InodeId, lookup_count: u64) -> bool {
         let mut entries = self.entries.lock();
-        let Some(entry) = entries.get_mut(&inode_id) else { return false };
-        entry.lookup_count = entry.lookup_count.saturating_sub(lookup_count);
-        entry.lookup_count == 0 && entries.remove(&inode_id).is_some()
+        let hash_map::Entry::Occupied(mut entry) = entries.entry(inode_id) else { return false };
+        entry.get_mut().lookup_count = entry.get().lookup_count.saturating_sub(lookup_count);
+        let is_evicted = entry.get().lookup_count == 0;
+        if is_evicted {
+            entry.remove();
+        }
+        is_evicted
     }
 
     /// Gives the next entry reply for `inode_id` a new state, because it makes the kernel create another inode.

@@ -2,8 +2,11 @@
 //!
 //! Latency alone misleads: the busiest server holds all queued writes, even if it is only a little slower than the
 //! rest, and at the end of a checkpoint a new server may work alone. The rate at which it works tells them apart.
+//!
+//! A large pool needs longer evidence. At any time, one of its servers is briefly slow; a verdict interrupts all clients;
+//! and they have spares for their fragments meanwhile. See `journal/design/congestion.md`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use epochfs_protocol::map::Heartbeat;
@@ -20,6 +23,9 @@ const RECOVERY_SCORE: u32 = 30;
 /// An outlier's latency is at least this multiple of the pool's median, and at least [`MIN_OUTLIER_LATENCY`].
 const OUTLIER_FACTOR: u32 = 3;
 const MIN_OUTLIER_LATENCY: Duration = Duration::from_millis(100);
+/// The evidence must last once as long again for each of this many servers, up to [`MAX_POOL_FACTOR`] times.
+const SERVERS_PER_POOL_FACTOR: usize = 12;
+const MAX_POOL_FACTOR: usize = 5;
 
 /// A server's counters at the time of a heartbeat.
 #[derive(Clone, Copy)]
@@ -46,7 +52,9 @@ pub struct Latencies {
     counters: BTreeMap<ServerId, Counters>,
     scores: BTreeMap<ServerId, u32>,
     pool_latency: Option<Duration>,
-    /// The highest median of the servers' write rates.
+    /// The medians of the servers' write rates in the last windows, of which there are as many as the pool's factor.
+    pool_rates: VecDeque<u64>,
+    /// The highest rate that all of those have reached. The start of a checkpoint only fills buffers.
     peak_rate: u64,
 }
 
@@ -80,14 +88,17 @@ impl Latencies {
             self.pool_latency = compute_median(latencies.iter().map(|(_, latency)| *latency));
         }
         let pool_rate = compute_median(rates.values().map(|rates| rates.written)).unwrap_or(0);
-        self.peak_rate = self.peak_rate.max(pool_rate);
+        let pool_factor = compute_pool_factor(state);
+        self.pool_rates.push_front(pool_rate);
+        self.pool_rates.resize(pool_factor, 0);
+        self.peak_rate = self.pool_rates.iter().copied().min().unwrap_or(0).max(self.peak_rate);
         let Some(threshold) = self.pool_latency.map(|latency| latency.saturating_mul(OUTLIER_FACTOR)) else { return };
         for (server_id, latency) in latencies {
             let Some(rates) = rates.get(&server_id) else { continue };
             let is_outlier = latency >= threshold.max(MIN_OUTLIER_LATENCY);
             let score = self.scores.entry(server_id).or_default();
             *score = match get_outlier_score(rates.total, pool_rate, self.peak_rate).filter(|_| is_outlier) {
-                Some(increase) => (*score + increase).min(SLOW_SCORE),
+                Some(increase) => (*score + increase.div_ceil(pool_factor as u32)).min(SLOW_SCORE),
                 None => score.saturating_sub(RECOVERY_SCORE),
             };
         }
@@ -116,9 +127,14 @@ impl Latencies {
 
 /// Returns the score of one window for a latency outlier that works at `rate`, or `None` if that rate is normal.
 fn get_outlier_score(rate: u64, pool_rate: u64, peak_rate: u64) -> Option<u32> {
-    // The verdict takes 2 s, 4 s or 60 s.
+    // The verdict takes 2 s, 4 s or 60 s, and in a large pool 10 s, 20 s or 60 s.
     let tiers = [(pool_rate / 3, SLOW_SCORE / 4), (peak_rate / 4, SLOW_SCORE / 8), (peak_rate / 3 * 2, 1)];
     tiers.into_iter().find(|(limit, _)| rate < *limit).map(|(_, score)| score)
+}
+
+fn compute_pool_factor(state: &MapState) -> usize {
+    let server_count = state.map.servers.values().filter(|server| server.is_in_service()).count();
+    (server_count / SERVERS_PER_POOL_FACTOR).clamp(1, MAX_POOL_FACTOR)
 }
 
 fn is_healthy_member(state: &MapState, server_id: &ServerId) -> bool {

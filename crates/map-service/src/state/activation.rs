@@ -21,7 +21,7 @@ impl MapState {
         if requests.is_empty() {
             return;
         }
-        let (mut activated_count, previous_ids) = (0, self.list_group_members());
+        let (mut activated_count, previous_ids) = (0, self.map.list_group_members());
         for request in requests {
             for activation in &request.activations {
                 match self.create_configuration(request.coordinator, activation, change) {

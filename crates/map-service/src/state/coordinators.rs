@@ -37,6 +37,15 @@ impl MapState {
         successors.or_else(|| self.select_among_members(&members)).or_else(|| self.get_running_candidates(group_index))
     }
 
+    /// Returns whether the group needs no coordinator, or has a candidate without a corrupt tail.
+    pub(crate) fn has_coordinator(&self, group_index: usize) -> bool {
+        let (group, corrupt_id) = (&self.map.groups[group_index], self.group_records[group_index].corrupt_tail_holder);
+        group.configuration.is_none()
+            || self.has_three_complete_members(group)
+            || (self.select_coordinator_candidates(group_index))
+                .is_some_and(|candidates| candidates.iter().any(|member| Some(member.server_id) != corrupt_id))
+    }
+
     pub(super) fn record_corrupt_tail(&mut self, report: ReportCorruptTail, change: &mut Change) {
         let proposal = self.map.groups.get(report.group.to_usize()).and_then(|group| group.proposal.as_ref());
         if proposal.is_some_and(|proposal| proposal.revision == report.proposal_revision) {

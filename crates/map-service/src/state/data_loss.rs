@@ -31,13 +31,22 @@ impl MapState {
             return Ok(self.find_last_copies(&list_ids(ServerChange::RemoveLastCopies), coded).groups.len() as u32);
         }
         let lost_names = self.list_server_names(&lost_ids);
+        if last_copies.pending_group_count == last_copies.groups.len() {
+            record_coverage("map: a removal waits for reports");
+            return Err(AdminRefusal::create_transient(format!(
+                "cannot declare {} lost yet: {} groups have not reported on their coded data since the last failure, \
+                 restart or election. `epochfs status` shows what they wait for.",
+                join_names(&lost_names),
+                last_copies.pending_group_count
+            )));
+        }
         Err(AdminRefusal(format!(
             "cannot declare {} lost: {} groups have data with no valid copy, or too few confirmed fragments, on \
              servers that are up, so this may give up its last copy. `epochfs locate --damaged` lists the files. Start \
              those of {} whose disks still exist, and retry. \
              To give up the data, run `epochfs server remove --lost --accept-data-loss {}`.",
             join_names(&lost_names),
-            last_copies.groups.len(),
+            last_copies.groups.len() - last_copies.pending_group_count,
             join_names(&self.list_server_names(last_copies.other_holder_ids.iter().chain(&lost_ids))),
             join_arguments(&lost_names)
         )))
@@ -47,7 +56,7 @@ impl MapState {
         if request.epoch != self.map.epoch {
             return None;
         }
-        let (mut group_count, previous_ids) = (0, self.list_group_members());
+        let (mut group_count, previous_ids) = (0, self.map.list_group_members());
         for index in self.list_groups_with_lost_data().iter().map(|group| group.to_usize()) {
             if !request.erases_suspected_copies && !self.list_suspected_members(index).is_empty() {
                 continue;

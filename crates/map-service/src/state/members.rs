@@ -26,7 +26,7 @@ struct UsableServer {
 
 /// Orders the substitutes for one member. Lower is better.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-struct Drawbacks {
+struct PlacementPenalty {
     shares_domain: bool,
     /// It lacks the group, and could not even take its writes or stage its tail.
     is_full: bool,
@@ -74,10 +74,10 @@ impl ServerPool {
     }
 
     /// Returns what speaks against the server `index` in the group `group_index`, apart from its failure domain.
-    fn get_drawbacks(&self, state: &MapState, group_index: usize, index: usize) -> Drawbacks {
+    fn get_penalty(&self, state: &MapState, group_index: usize, index: usize) -> PlacementPenalty {
         let UsableServer { member, is_avoided, is_draining, is_full, spare, .. } = self.servers[index];
         let fit = state.assess_fit(group_index, member.server_id, spare, self.group_bytes);
-        Drawbacks {
+        PlacementPenalty {
             shares_domain: false,
             is_full: is_full && fit != Fit::Ample,
             is_avoided,
@@ -98,7 +98,7 @@ impl ServerPool {
             return None;
         }
         let is_preferred = |index: &usize| {
-            self.get_drawbacks(state, group_index, *index) == Drawbacks::default()
+            self.get_penalty(state, group_index, *index) == PlacementPenalty::default()
                 && !self.is_skipped(&state.map.groups[group_index], *index)
         };
         let mut chosen = target.map(|server_id| self.indexes.get(&server_id).copied().filter(is_preferred));
@@ -130,10 +130,10 @@ impl ServerPool {
         chosen: &[Option<usize>],
     ) -> Option<usize> {
         let group = &state.map.groups[group_index];
-        let get_drawbacks = |index: usize| {
+        let get_penalty = |index: usize| {
             let domain_index = self.servers[index].domain_index;
             let shares_domain = chosen.iter().flatten().any(|other| self.servers[*other].domain_index == domain_index);
-            Drawbacks { shares_domain, ..self.get_drawbacks(state, group_index, index) }
+            PlacementPenalty { shares_domain, ..self.get_penalty(state, group_index, index) }
         };
         let is_free = |index: &usize| !chosen.contains(&Some(*index)) && !self.is_skipped(group, *index);
         let active_members = group.configuration.iter().flat_map(|configuration| configuration.members);
@@ -142,13 +142,13 @@ impl ServerPool {
             .chain(group.former_members.iter().map(|former| former.server_id))
             .chain([target_id]);
         let related_indexes = related_ids.filter_map(|server_id| self.indexes.get(&server_id).copied());
-        let related = related_indexes.filter(is_free).min_by_key(|index| get_drawbacks(*index));
-        if related.is_some_and(|index| get_drawbacks(index) == Drawbacks::default()) {
+        let related = related_indexes.filter(is_free).min_by_key(|index| get_penalty(*index));
+        if related.is_some_and(|index| get_penalty(index) == PlacementPenalty::default()) {
             return related;
         }
         (0..self.servers.len()).filter(is_free).min_by_key(|index| {
             let UsableServer { load, weight, .. } = self.servers[*index];
-            (get_drawbacks(*index), Some(*index) != related, ((load + 1) << 20) / weight)
+            (get_penalty(*index), Some(*index) != related, ((load + 1) << 20) / weight)
         })
     }
 

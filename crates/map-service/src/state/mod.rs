@@ -56,7 +56,7 @@ pub use namespace::NamespaceOperation;
 use quorums::QuorumRecord;
 use redundancy::CopyHistory;
 pub use registration::validate_labels;
-pub use restore::{Restoration, list_missing_witnesses};
+pub use restore::Restoration;
 pub use skipped_members::describe_log_skip;
 pub use space::{FULL_DIVISOR, PoolSpace, ServerSpace, is_full};
 pub use update::StateUpdate;

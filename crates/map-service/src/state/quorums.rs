@@ -21,15 +21,9 @@ pub struct QuorumRecord {
 }
 
 impl MapState {
-    /// Returns the servers that are members of any group.
-    pub(super) fn list_group_members(&self) -> BTreeSet<ServerId> {
-        let configurations = self.map.groups.iter().flat_map(|group| &group.configuration);
-        configurations.flat_map(|active| active.members).map(|member| member.server_id).collect()
-    }
-
-    /// `previous_ids` is the result of [`Self::list_group_members`] before `change`.
+    /// `previous_ids` is the result of [`epochfs_map::ClusterMap::list_group_members`] before `change`.
     pub(super) fn record_group_members(&mut self, previous_ids: &BTreeSet<ServerId>, change: &Change) {
-        let (server_ids, record) = (self.list_group_members(), &mut self.quorum_record);
+        let (server_ids, record) = (self.map.list_group_members(), &mut self.quorum_record);
         if server_ids != *previous_ids && !previous_ids.is_empty() {
             record.departed_ids.extend(previous_ids.difference(&server_ids));
             record.min_server_count = record.min_server_count.into_iter().chain([previous_ids.len()]).min();
@@ -50,7 +44,7 @@ impl MapState {
     }
 
     pub fn create_namespace_quorums(&self) -> NamespaceQuorums {
-        let (server_ids, record) = (self.list_group_members(), &self.quorum_record);
+        let (server_ids, record) = (self.map.list_group_members(), &self.quorum_record);
         NamespaceQuorums {
             member_addresses: record.member_addresses.clone(),
             min_server_count: server_ids.len().min(record.min_server_count.unwrap_or(usize::MAX)),

@@ -90,6 +90,8 @@ impl CopyHistory {
 #[derive(Default)]
 pub(super) struct LastCopies {
     pub groups: BTreeSet<GroupIndex>,
+    /// The number of `groups` that are listed only because their next report on coded data is pending.
+    pub pending_group_count: usize,
     /// The other servers that may have that data. Each is down or has corrupt extents.
     pub other_holder_ids: BTreeSet<ServerId>,
 }
@@ -183,12 +185,14 @@ impl MapState {
                     || self.server_records[id].departure_epoch.is_some())
         };
         if server_ids.iter().any(is_holder) && is_safeguard_enabled(Safeguard::LastFragmentCheck) {
+            let pending_groups = self.list_groups_with_pending_reports(coded);
             for group in self.list_undecodable_groups(coded, |holder_ids| holder_ids.iter().any(is_holder)) {
                 let holder_ids = coded.needed_holders.get(&group).into_iter().flatten();
                 last_copies
                     .other_holder_ids
                     .extend(holder_ids.filter(|id| !server_ids.contains(id) && self.is_in_service(**id)));
-                last_copies.groups.insert(group);
+                let is_new = last_copies.groups.insert(group);
+                last_copies.pending_group_count += usize::from(is_new && pending_groups.contains(&group));
             }
         }
         last_copies

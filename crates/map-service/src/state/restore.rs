@@ -3,12 +3,13 @@
 //! The group table of an old backup is never used: servers would discard what they have stored since. It comes from
 //! the storage servers. The backup adds what only the map service knew, as far as that cannot have changed.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
-use epochfs_map::{ClusterMap, Exclusion, Group, RESTORE_MARGIN, Server, ServerState};
+use epochfs_map::quorums::{RESTORE_MARGIN, list_missing_witnesses};
+use epochfs_map::{ClusterMap, Exclusion, Group, Server, ServerState};
 use epochfs_protocol::admin::AdminRefusal;
 use epochfs_protocol::map_offer::OfferMap;
-use epochfs_types::{Epoch, REPLICA_COUNT, Revision, ServerId};
+use epochfs_types::{Epoch, Revision, ServerId};
 
 use super::registration::UNKNOWN_FAILURE_DOMAIN;
 use super::{Change, CopyHistory, GroupRecord, Liveness, MapState, ServerRecord, Totals};
@@ -76,32 +77,6 @@ impl Restoration {
         let is_old_disk = self.server_records[&server_id].is_old_disk(&offer.registration);
         offer.is_registered || (offer.installed_epoch <= self.map.epoch && !is_old_disk)
     }
-}
-
-/// Returns the names of the silent servers if data can depend on a newer map than `map`, which only they have.
-///
-/// A write needs three members, so two silent servers have stored none by themselves. They may have done so with
-/// servers that were added later, if the others had failed. At most two fail at once, so three must have answered.
-/// With `counts_all_answers`, servers that are in no group count toward those.
-pub fn list_missing_witnesses(
-    map: &ClusterMap,
-    counts_all_answers: bool,
-    has_answered: impl Fn(ServerId, &Server) -> bool,
-) -> Vec<String> {
-    let configurations = map.groups.iter().flat_map(|group| &group.configuration);
-    let member_ids =
-        BTreeSet::from_iter(configurations.flat_map(|active| active.members).map(|member| member.server_id));
-    // A server that is down and in no group counts like one that has yet to be added.
-    let servers = map.servers.iter().filter(|(server_id, server)| {
-        server.is_in_service() && (server.down_since.is_none() || member_ids.contains(server_id))
-    });
-    let (witnesses, silent_servers): (Vec<_>, Vec<_>) = servers.partition(|(id, server)| has_answered(**id, server));
-    let answer_count = map.servers.iter().filter(|(id, server)| has_answered(**id, server)).count();
-    let witness_count = if counts_all_answers { answer_count } else { witnesses.len() };
-    if silent_servers.len() < REPLICA_COUNT && witness_count >= REPLICA_COUNT {
-        return Vec::new();
-    }
-    silent_servers.into_iter().map(|(_, server)| server.name.clone()).collect()
 }
 
 impl MapState {

@@ -29,14 +29,6 @@ pub(super) struct GroupSummary {
     pub shared_domain_count: u32,
 }
 
-fn has_coordinator(state: &MapState, index: usize) -> bool {
-    let (group, corrupt_id) = (&state.map.groups[index], state.group_records[index].corrupt_tail_holder);
-    group.configuration.is_none()
-        || state.has_three_complete_members(group)
-        || (state.select_coordinator_candidates(index))
-            .is_some_and(|candidates| candidates.iter().any(|member| Some(member.server_id) != corrupt_id))
-}
-
 pub(super) fn get_availability(state: &MapState, index: GroupIndex) -> Availability {
     let group = &state.map.groups[index.to_usize()];
     // The disk of a restarted member may be old, which the next activation shows.
@@ -53,7 +45,7 @@ pub(super) fn get_availability(state: &MapState, index: GroupIndex) -> Availabil
         copy_count = copy_count.min(live_count);
         has_shared_domain |= domains.len() < live_count;
     }
-    if !has_coordinator(state, index.to_usize()) {
+    if !state.has_coordinator(index.to_usize()) {
         return Availability { is_writable: false, copy_count: 0, has_shared_domain };
     }
     let is_writable =
@@ -109,7 +101,7 @@ fn list_needed_servers(state: &MapState, index: GroupIndex, group: &Group) -> Ve
         return Vec::new();
     }
     let mut server_ids: BTreeSet<_> = holder_sets.into_iter().filter(|set| set.iter().all(is_down)).flatten().collect();
-    if !has_coordinator(state, index.to_usize()) {
+    if !state.has_coordinator(index.to_usize()) {
         server_ids.extend(group.configuration.iter().flat_map(|active| active.members).map(|member| member.server_id));
     }
     let is_lost = |server_id| state.map.servers.get(&server_id).is_none_or(|server| server.state == ServerState::Lost);

@@ -7,6 +7,7 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use epochfs_map::RoutingMap;
+use epochfs_map::quorums::compute_majority_count;
 use epochfs_protocol::namespace::{GetServerNamespaceRecord, NamespaceRecord, RecordNamespaceQuorums};
 use epochfs_transport::Endpoint;
 use epochfs_types::{Epoch, FeatureVersion, ServerId};
@@ -36,7 +37,7 @@ async fn query_server_majority(endpoint: &Endpoint, map: &RoutingMap) -> Option<
             channel.call(&GetServerNamespaceRecord, QUERY_TIMEOUT).await.ok().filter(|record| record.has_servers)
         });
     }
-    let majority_count = server_ids.len() / 2 + 1;
+    let majority_count = compute_majority_count(server_ids.len());
     let records: Vec<_> = queries.filter_map(std::future::ready).take(majority_count).collect().await;
     records.iter().copied().max_by_key(|record| record.revision).filter(|_| records.len() == majority_count)
 }

@@ -5,8 +5,8 @@ use std::time::Duration;
 use epochfs_protocol::metadata::{
     CollectAccesses, InodeId, LeaderTime, ListUnusedFiles, MAX_PURGE_NAME_BYTES, Notification, PurgeBatch, UnusedPage,
 };
-use epochfs_runtime::{Safeguard, get_boot_time, get_wall_time, is_safeguard_enabled};
-use futures::future::try_join_all;
+use epochfs_runtime::{Safeguard, get_boot_time, is_safeguard_enabled};
+use futures::future::{try_join, try_join_all};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
@@ -23,7 +23,7 @@ const PAGE_INTERVAL: Duration = Duration::from_millis(10);
 /// Files are removed only within this time of the end of a collection. Later reads are reported within a second anyway.
 const COLLECTION_LIFETIME: Duration = Duration::from_secs(10);
 
-/// The rounds in which every session reports its reads. Times are values of `CLOCK_BOOTTIME`.
+/// The rounds in which every session reports its reads, and the members compare their clocks. Times are values of `CLOCK_BOOTTIME`.
 #[derive(Default)]
 pub struct AccessCollections {
     /// A collection must start at this time or later.
@@ -57,12 +57,8 @@ impl Leader {
             let sessions =
                 self.query_state(|state| Ok(Vec::from_iter(state.list_sessions(SessionPhase::Active)))).await?;
             let build_notification = |query_id| Notification::ReportAccesses { query_id };
-            try_join_all(
-                sessions
-                    .into_iter()
-                    .map(|(id, _)| self.request_report(id, build_notification, self.wait_for_session_end(id))),
-            )
-            .await?;
+            let request_report = |(id, _)| self.request_report(id, build_notification, self.wait_for_session_end(id));
+            try_join(try_join_all(sessions.into_iter().map(request_report)), self.check_clocks()).await?;
             last_period.send_replace(Some((start_time, get_boot_time())));
         }
     }
@@ -86,13 +82,14 @@ impl Leader {
     }
 
     pub async fn list_unused_files(&self, request: ListUnusedFiles) -> RequestResult<UnusedPage> {
-        self.query_state(|state| state.list_unused_files(&request, get_wall_time().into())).await
+        self.query_state(|state| state.list_unused_files(&request)).await
     }
 
     pub(super) async fn run_purge_passes(&self) -> RequestResult<()> {
         let mut interval = MIN_PASS_INTERVAL;
         loop {
             sleep(interval).await;
+            self.check_clocks().await?;
             let (start_time, mut previous_id) = (Instant::now(), InodeId(0));
             while let Some((root_id, is_outermost)) =
                 self.read_state(|state| state.find_next_purge_root(previous_id))?
@@ -126,7 +123,7 @@ impl Leader {
 
     async fn purge_page(&self, request: ListUnusedFiles) -> RequestResult<UnusedPage> {
         let directory_id = request.directory_id;
-        let page = self.read_state(|state| state.list_unused_files(&request, get_wall_time().into()))?;
+        let page = self.read_state(|state| state.list_unused_files(&request))?;
         if !page.files.is_empty() {
             self.wait_for_recent_accesses().await;
             let batch = PurgeBatch {

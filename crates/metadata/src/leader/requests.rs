@@ -93,6 +93,7 @@ impl Leader {
                 | Operation::RemoveTree { .. }
                 | Operation::SetPolicy { .. }
                 | Operation::SetImmutable { .. }
+                | Operation::SetFlagPin { .. }
                 | Operation::SetPurgeRule { .. }
                 | Operation::PurgeFiles(_)
                 | Operation::SetQuota { .. }

@@ -106,6 +106,8 @@ pub enum Change {
     PurgeFiles(Box<epochfs_protocol::metadata::PurgeBatch>),
     /// A session's `Close` requests without a commit, each as a file and a handle. It needs feature version 4.
     ReleaseHandles(SessionId, Vec<(InodeId, RequestId)>),
+    /// The time on which the members' clocks agree, or `None` if they do not. It needs feature version 4.
+    RecordClockCheck(Option<Timestamp>),
 }
 
 /// The leader's options that affect the results of changes.
@@ -158,6 +160,8 @@ pub enum Topic {
     EndedSessions,
     /// The entries of a directory must be assigned to its quota.
     QuotaRecounts,
+    /// Purges wait for a check of the members' clocks.
+    PurgeClock,
 }
 
 /// A consequence of a [`Change`] for the leader. A new leader derives the outstanding ones from the state.

@@ -28,6 +28,7 @@ mod permissions;
 mod policies;
 mod prefetch;
 mod purge;
+mod purge_clock;
 mod purge_log;
 mod queries;
 mod quotas;
@@ -62,6 +63,7 @@ use keys::HEADER_KEY;
 pub use mutation::check_request_limits;
 use open_file::OpenFile;
 use prefetch::PREFETCHED_CHANGE_COUNT;
+pub use purge_clock::is_behind;
 pub use repairs::Repair;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -201,6 +203,7 @@ impl State {
     /// Applies `command`, and returns one result for each of its changes.
     pub fn apply_command(&mut self, command: Command) -> Result<Vec<ChangeResult>, StateError> {
         self.now = command.time;
+        self.observe_command_time();
         let (mut results, mut changes) = (Vec::with_capacity(command.changes.len()), command.changes.into_iter());
         while !changes.as_slice().is_empty() {
             self.prefetch_changes(&changes.as_slice()[..changes.len().min(PREFETCHED_CHANGE_COUNT)]);
@@ -282,6 +285,7 @@ impl State {
             Change::ReattachTree(root_id) => self.reattach_tree(root_id)?,
             Change::CountQuotas => self.continue_recounts(),
             Change::PurgeFiles(batch) => self.purge_files(&batch)?,
+            Change::RecordClockCheck(time) => self.record_clock_check(time),
             Change::ReleaseHandles(session_id, handles) => self.release_handles(session_id, &handles)?,
             Change::RetireDataIds => self.header.last_retired_id = self.header.last_id,
             Change::CommitEndOffset { inode_id, end_offset } => self.commit_end_offset(inode_id, end_offset)?,

@@ -14,8 +14,9 @@ use serde::{Deserialize, Serialize};
 
 use super::inode::{Body, Inode};
 use super::keys::RowKind;
+use super::purge_clock::PurgeClock;
 use super::tree_scan::{find_protection, get_directory_entry, may_list};
-use super::{State, StateResult, require};
+use super::{State, StateResult, Topic, require};
 
 /// Entries that one page examines. The state is locked for about a millisecond.
 const SCAN_ENTRY_COUNT: usize = 512;
@@ -29,6 +30,7 @@ pub struct PurgeTotals {
     pub log_positions: Range<u64>,
     /// The sum of the weights of the log's records.
     pub log_weight: u64,
+    clock: PurgeClock,
 }
 
 /// Refuses an oversized batch, and otherwise returns an upper bound of the encoded size of its names.
@@ -50,11 +52,13 @@ fn has_period(policy: &PurgePolicy) -> bool {
     iter_rules(policy).any(|(_, rule)| rule.period.is_some())
 }
 
-/// Returns whether a file that was last used at `use_time` is due at `now`. Without `user_id`, any owner's file counts.
-fn is_due(policy: &PurgePolicy, user_id: Option<u32>, use_time: Timestamp, now: Timestamp) -> bool {
+/// Returns whether a file that was last used at `use_time` is due. Without `user_id`, any owner's file counts.
+fn is_due(policy: &PurgePolicy, user_id: Option<u32>, use_time: Timestamp, clock: &PurgeClock) -> bool {
+    let Some(now) = clock.get_confirmed_time() else { return false };
     iter_rules(policy).filter(|(owner_id, _)| owner_id.zip(user_id).is_none_or(|(owner, user)| owner == user)).any(
         |(_, rule)| {
-            let age = now.0.saturating_sub(use_time.max(rule.start_time).max(policy.arrival_time).0);
+            let age =
+                now.0.saturating_sub(clock.bound_use_time(use_time.max(rule.start_time).max(policy.arrival_time)).0);
             rule.period.is_some_and(|period| u128::try_from(age).is_ok_and(|age| age >= period.as_nanos()))
         },
     )
@@ -65,10 +69,35 @@ struct Examination<'a> {
     directory: Inode,
     policy: PurgePolicy,
     user: Option<&'a User>,
-    now: Timestamp,
 }
 
 impl State {
+    pub fn has_purge_roots(&self) -> bool {
+        self.header.purge.root_count > 0
+    }
+
+    pub fn is_purge_suspended(&self) -> bool {
+        self.has_purge_roots() && self.header.purge.clock.get_confirmed_time().is_none()
+    }
+
+    /// Returns the lowest time that a session may receive as that of the service.
+    pub fn get_min_service_time(&self) -> Timestamp {
+        if self.has_purge_roots() { self.header.purge.clock.get_min_service_time() } else { Timestamp(i64::MIN) }
+    }
+
+    pub(super) fn observe_command_time(&mut self) {
+        if self.has_purge_roots() && self.header.purge.clock.observe_command_time(self.now) {
+            self.emit_change(Topic::PurgeClock);
+        }
+    }
+
+    pub(super) fn record_clock_check(&mut self, agreed_time: Option<Timestamp>) {
+        match agreed_time {
+            Some(time) => self.header.purge.clock.confirm_time(time),
+            None => self.header.purge.clock.suspend_purges(self.now),
+        }
+    }
+
     /// Call it when the policy of `directory_id` changes.
     pub(super) fn index_purge_root(
         &mut self,
@@ -76,6 +105,11 @@ impl State {
         old_policy: Option<&PurgePolicy>,
         new_policy: Option<&PurgePolicy>,
     ) {
+        // Nothing has checked the clock that has stamped the first rule.
+        if !self.has_purge_roots() && new_policy.is_some_and(has_period) {
+            self.header.purge.clock.suspend_purges(self.now);
+            self.emit_change(Topic::PurgeClock);
+        }
         let (key, totals) = (RowKind::PurgeRoot.get_key(directory_id.0, 0), &mut self.header.purge);
         match (old_policy.is_some_and(has_period), new_policy.is_some_and(has_period)) {
             (false, true) => _ = (totals.root_count += 1, self.rows.put(key, &())),
@@ -141,7 +175,7 @@ impl State {
         old_parent_id: InodeId,
         new_parent_id: InodeId,
     ) -> StateResult<()> {
-        if self.header.purge.root_count > 0
+        if self.has_purge_roots()
             && old_parent_id != new_parent_id
             && self.get_purge_policy(old_parent_id)? != self.get_purge_policy(new_parent_id)?
         {
@@ -166,16 +200,11 @@ impl State {
         Ok(Some((root_id, true)))
     }
 
-    fn begin_examination<'a>(
-        &self,
-        directory_id: InodeId,
-        user: Option<&'a User>,
-        now: Timestamp,
-    ) -> StateResult<Examination<'a>> {
+    fn begin_examination<'a>(&self, directory_id: InodeId, user: Option<&'a User>) -> StateResult<Examination<'a>> {
         self.check_not_restoring()?;
         let directory = self.get_directory(directory_id)?;
         require(user.is_none_or(|user| may_list(user, &directory)), MetadataError::AccessDenied)?;
-        Ok(Examination { directory, policy: self.get_purge_policy(directory_id)?, user, now })
+        Ok(Examination { directory, policy: self.get_purge_policy(directory_id)?, user })
     }
 
     /// Returns the entry `name` of the examined directory if a purge may remove it.
@@ -186,22 +215,26 @@ impl State {
         inode_id: InodeId,
         inode: &Inode,
     ) -> StateResult<Option<UnusedFile>> {
-        let Examination { directory, policy, user, now } = examination;
+        let Examination { directory, policy, user } = examination;
         let (user_id, last_use_time) =
             (inode.permissions.user_id, inode.access_time.max(inode.modification_time).max(inode.change_time));
         let is_unused = inode.get_data().is_ok()
-            && is_due(policy, Some(user_id), last_use_time, *now)
+            && is_due(policy, Some(user_id), last_use_time, &self.header.purge.clock)
             && !self.is_in_use(inode_id)
             && find_protection(*user, directory, inode).is_none()
             && !self.is_sealed(inode_id, inode)?;
         Ok(is_unused.then_some(UnusedFile { name, inode_id, user_id, size: inode.size, last_use_time }))
     }
 
-    pub fn list_unused_files(&self, request: &ListUnusedFiles, now: Timestamp) -> StateResult<UnusedPage> {
+    pub fn list_unused_files(&self, request: &ListUnusedFiles) -> StateResult<UnusedPage> {
         let directory_id = request.directory_id;
-        let examination = self.begin_examination(directory_id, request.user.as_ref(), now)?;
-        let may_have_due_files = is_due(&examination.policy, None, Timestamp(i64::MIN), now);
-        let mut page = UnusedPage { log_position: self.header.purge.log_positions.end, ..UnusedPage::default() };
+        let examination = self.begin_examination(directory_id, request.user.as_ref())?;
+        let may_have_due_files = is_due(&examination.policy, None, Timestamp(i64::MIN), &self.header.purge.clock);
+        let mut page = UnusedPage {
+            log_position: self.header.purge.log_positions.end,
+            is_suspended: self.is_purge_suspended(),
+            ..UnusedPage::default()
+        };
         if !may_have_due_files && examination.directory.link_count == 2 {
             return Ok(page);
         }
@@ -231,8 +264,7 @@ impl State {
 
     pub(super) fn purge_files(&mut self, batch: &PurgeBatch) -> StateResult<()> {
         let directory_id = batch.directory_id;
-        let (examination, mut files) =
-            (self.begin_examination(directory_id, batch.user.as_ref(), self.now)?, Vec::new());
+        let (examination, mut files) = (self.begin_examination(directory_id, batch.user.as_ref())?, Vec::new());
         for name in batch.names.iter().collect::<std::collections::BTreeSet<_>>() {
             if let Some(inode_id) = self.get_bucket(directory_id, name)?.get_target() {
                 files.extend(self.examine_file(&examination, name.clone(), inode_id, &self.read_inode(inode_id)?)?);

@@ -146,6 +146,7 @@ impl Operation {
             | Self::PassCheckpointCheck { .. }
             | Self::CancelLock { .. }
             | Self::CopyLocks { .. }
+            | Self::SetFlagPin { .. }
             | Self::AcquireRetentionLease(_)
             | Self::ReturnRetentionLease(_)
             | Self::AcquireRemovalLease(_)

@@ -90,6 +90,8 @@ pub struct UnusedPage {
     pub next_cookie: Option<u64>,
     /// The position of the next record of the log.
     pub log_position: u64,
+    /// Whether no file is listed because the clocks of the metadata members disagree.
+    pub is_suspended: bool,
 }
 
 /// Removes those of some files that are still unused, and logs them.

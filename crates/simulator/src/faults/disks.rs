@@ -62,6 +62,13 @@ impl Injector {
             ("fault: failing syncs", DiskFaults { fail_syncs: true, ..DiskFaults::default() }),
             ("fault: full file system", DiskFaults::default()),
         ]);
+        // A start without that disk finds only the state at which another one failed. That is the loss of a server.
+        if faults.fail_reads && node.is_last_working_disk(&disk) {
+            if !self.reserve_damage(node.kind) {
+                return node.has_failing_disk.store(false, Ordering::Relaxed);
+            }
+            node.machine.mark_disks_as_old();
+        }
         tracing::info!("{name} on {disk:?}");
         world.record_coverage(name);
         disk.set_faults(faults);

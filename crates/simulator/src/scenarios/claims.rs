@@ -1,10 +1,11 @@
 //! Writers that buffer their writes under claims, while they, their grantors or the metadata leader fail.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use epochfs_client::{File, OpenOptions};
-use futures::future::join;
+use futures::future::{join, join_all};
 use tokio::time::sleep;
 
 use super::administration::make_groups_idle;
@@ -14,6 +15,8 @@ use crate::node::{Node, NodeKind};
 use crate::settings::Settings;
 
 const STEP_TIME: Duration = Duration::from_millis(500);
+/// Upper limit of the recalls that can pass while no write returns.
+const MAX_FUTILE_RECALL_COUNT: u64 = 30;
 
 pub(super) fn use_slab_workload(settings: &mut Settings) {
     (settings.client_count, settings.buffer_shared_writes) = (4, false);
@@ -103,4 +106,23 @@ pub(super) async fn overwrites_of_claimed_ranges(injector: Arc<Injector>) {
         let data = run_without_error(&second.node, |_| async move { file.read(0, 3).await }).await.concat();
         assert_eq!(data, b"new", "an earlier write has replaced a later one in {path}");
     }
+}
+
+/// Two clients keep writing overlapping ranges, so each asks for bytes while the other one is recalling them.
+pub(super) async fn contended_claims(injector: Arc<Injector>) {
+    let (cluster, world) = (&injector.cluster, &injector.cluster.world);
+    let [first_node, second_node] = world.take_items(cluster.list_nodes(&[NodeKind::Client]));
+    let writers = [Writer::open(&first_node, "/contended").await, Writer::open(&second_node, "/contended").await];
+    let count_recalls = || world.get_coverage_count("claims: recalled");
+    let previous_recall_count = AtomicU64::new(count_recalls());
+    let overwrite_ranges = async |writer: &Writer| {
+        for _ in 0..100 {
+            writer.write_text(world.draw_value(0..=8), "text").await;
+            let recall_count = count_recalls() - previous_recall_count.swap(count_recalls(), Ordering::Relaxed);
+            assert!(recall_count <= MAX_FUTILE_RECALL_COUNT, "no write has returned during {recall_count} recalls");
+            sleep(Duration::from_micros(world.draw_value(0..=2000))).await;
+        }
+        writer.save_writes().await;
+    };
+    join_all(writers.iter().map(overwrite_ranges)).await;
 }

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use epochfs_client::OpenOptions;
-use epochfs_client::metadata::{AttributeChanges, DIRECTORY_LEASE_TIME, InodeId};
-use futures::future::{join, maybe_done};
+use epochfs_client::metadata::{AttributeChanges, DIRECTORY_LEASE_TIME, InodeId, NewNode, Permissions};
+use futures::future::{join, maybe_done, try_join_all};
 use tokio::time::{Instant, sleep};
 
 use super::{FAULT_PERIOD, run_without_error};
@@ -52,6 +52,28 @@ async fn fill_directory(node: &Node, path: &'static str) -> (InodeId, InodeId) {
         Ok((directory_id, client.lookup(directory_id, FILE_COUNT.to_string().as_bytes()).await?.inode_id))
     })
     .await
+}
+
+/// Of a client's creates that arrive during a recall, few wait at the leader. The others share a later batch.
+pub(super) async fn concurrent_creates_during_a_recall(injector: Arc<Injector>) {
+    const CREATE_COUNT: usize = 64;
+    let (cluster, world) = (&injector.cluster, &injector.cluster.world);
+    let [holder, other] = world.take_items(cluster.list_nodes(&[NodeKind::Client]));
+    let (directory_id, _) = fill_directory(&holder, "/listed").await;
+    let creates = run_without_error(&other, |client| async move {
+        let (permissions, start_time) = (Permissions { mode: 0o644, user_id: 0, group_id: 0 }, Instant::now());
+        let create = async |index: usize| {
+            client.create_node(directory_id, format!("new-{index}").as_bytes(), NewNode::Regular, permissions).await
+        };
+        try_join_all((0..CREATE_COUNT).map(create)).await?;
+        assert!(start_time.elapsed() < MAX_CREATE_TIME, "a paused reader has delayed the creates");
+        Ok(())
+    });
+    join(injector.pause_node(&holder, 2 * MAX_CREATE_TIME), creates).await;
+    let entries = run_without_error(&holder, |client| async move { client.list_path("/listed").await }).await;
+    assert_eq!(entries.len(), FILE_COUNT + CREATE_COUNT);
+    let waiting_count = world.get_coverage_count("mutation: waited for another one's recall");
+    assert!(waiting_count >= CREATE_COUNT as u64 / 2, "only {waiting_count} creates have shared a wait");
 }
 
 /// A paused reader hardly delays a create. The removals of a paused client are visible without a wait for it, also if

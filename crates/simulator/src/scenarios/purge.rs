@@ -1,4 +1,4 @@
-//! A purge follows another client's reads at once, while the metadata leader changes.
+//! Purges beside another client's reads, changes of the metadata leader, and wrong clocks.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,6 +8,7 @@ use epochfs_client::{Client, Error, OpenOptions};
 use tokio::time::sleep;
 
 use super::run_without_error;
+use crate::cluster::Cluster;
 use crate::faults::Injector;
 use crate::node::NodeKind;
 use crate::settings::Settings;
@@ -34,12 +35,25 @@ async fn read_file(client: &Client, index: usize) -> Result<(), Error> {
     file.close().await
 }
 
+async fn write_file(client: &Client, index: usize) -> Result<(), Error> {
+    let file = client.open_path(&get_path(index), OpenOptions::CREATE).await?;
+    file.write(0, get_path(index).into()).await?;
+    file.close().await
+}
+
+/// Lets `duration` pass on all wall clocks.
+async fn skip_time(cluster: &Cluster, duration: Duration) {
+    sleep(RENEWAL_TIME).await;
+    for node in cluster.list_nodes(&[NodeKind::Metadata, NodeKind::Client]) {
+        node.machine.advance_wall_clock(duration);
+    }
+    sleep(RENEWAL_TIME).await;
+}
+
 async fn create_tree(client: Client) -> Result<InodeId, Error> {
     let directory_id = client.create_directories(TREE_PATH).await?.inode_id;
     for index in 0..FILE_COUNT {
-        let file = client.open_path(&get_path(index), OpenOptions::CREATE).await?;
-        file.write(0, get_path(index).into()).await?;
-        file.close().await?;
+        write_file(&client, index).await?;
     }
     client.set_purge_rule(directory_id, None, Some(MIN_PURGE_PERIOD)).await.map(|()| directory_id)
 }
@@ -70,11 +84,7 @@ pub(super) async fn purge_beside_readers(injector: Arc<Injector>) {
         Ok(())
     })
     .await;
-    sleep(RENEWAL_TIME).await;
-    for node in cluster.list_nodes(&[NodeKind::Metadata, NodeKind::Client]) {
-        node.machine.advance_wall_clock(2 * MIN_PURGE_PERIOD);
-    }
-    sleep(RENEWAL_TIME).await;
+    skip_time(cluster, 2 * MIN_PURGE_PERIOD).await;
     let read_count = world.draw_value(1..FILE_COUNT - 1);
     let open_file = run_without_error(&reader, |client| async move {
         let file = client.open_path(&get_path(read_count), OpenOptions::READ).await?;
@@ -107,5 +117,72 @@ pub(super) async fn purge_beside_readers(injector: Arc<Injector>) {
         open_file.close().await?;
         client.remove_tree(InodeId::ROOT, &TREE_PATH.as_bytes()[1..]).await
     })
+    .await;
+}
+
+/// One or two members have a clock that is ahead or behind for a while. No used file is removed, and later every file is.
+pub(super) async fn purge_with_wrong_clocks(injector: Arc<Injector>) {
+    const MAX_ERROR: Duration = Duration::from_secs(20 * MIN_PURGE_PERIOD.as_secs());
+    let (cluster, world) = (&injector.cluster, &injector.cluster.world);
+    let [user, purger] = world.take_items(cluster.list_nodes(&[NodeKind::Client]));
+    let members = cluster.list_nodes(&[NodeKind::Metadata]);
+    let wrong_members = &world.take_items::<_, 2>(members.clone())[..world.draw_value(1..=2)];
+    skip_time(cluster, MAX_ERROR).await;
+    let mut early_directory_id = None;
+    if world.draw_bool(0.8) {
+        early_directory_id = Some(run_without_error(&purger, create_tree).await);
+        // A second read of a file leaves its access time, if the reader's time is close to it.
+        run_without_error(&user, |client| async move { read_file(&client, 0).await }).await;
+        skip_time(cluster, 2 * MIN_PURGE_PERIOD).await;
+        // A period that really passes has checks of the clocks.
+        run_without_error(&purger, |client| async move { client.collect_accesses().await }).await;
+    }
+
+    let (is_ahead, error) = (world.draw_bool(0.5), world.draw_value(MIN_PURGE_PERIOD..MAX_ERROR));
+    let step_clocks = |is_forward| {
+        wrong_members.iter().for_each(|node| match is_forward {
+            true => node.machine.advance_wall_clock(error),
+            false => node.machine.rewind_wall_clock(error),
+        })
+    };
+    step_clocks(is_ahead);
+    if wrong_members.len() <= members.len() / 2 && world.draw_bool(0.3) {
+        injector.power_off_nodes(&members, Duration::ZERO).await;
+    }
+    sleep(world.draw_value(Duration::ZERO..2 * RENEWAL_TIME)).await;
+    let directory_id = match early_directory_id {
+        Some(directory_id) => directory_id,
+        None => run_without_error(&purger, create_tree).await,
+    };
+    let used_indexes = if world.draw_bool(0.5) { vec![0] } else { vec![0, FILE_COUNT] };
+    for index in used_indexes.iter().copied() {
+        run_without_error(&user, |client| async move {
+            if index < FILE_COUNT { read_file(&client, index).await } else { write_file(&client, index).await }
+        })
+        .await;
+    }
+    let list_remaining_names = || {
+        run_without_error(&purger, |client| async move {
+            purge_tree(client.clone(), directory_id).await?;
+            Ok(Vec::from_iter(client.list_path(TREE_PATH).await?.into_iter().map(|entry| entry.name)))
+        })
+    };
+    sleep(world.draw_value(Duration::ZERO..RENEWAL_TIME)).await;
+    if world.draw_bool(0.5) {
+        list_remaining_names().await;
+    }
+    step_clocks(!is_ahead);
+    sleep(world.draw_value(Duration::ZERO..2 * RENEWAL_TIME)).await;
+    let names = list_remaining_names().await;
+    for index in used_indexes {
+        assert!(names.contains(&index.to_string().into_bytes()), "wrong purge: the used file {index} is missing");
+    }
+
+    skip_time(cluster, 2 * MAX_ERROR).await;
+    assert_eq!(list_remaining_names().await.len(), 0, "unused files remain after the clocks agree again");
+    run_without_error(
+        &user,
+        |client| async move { client.remove_tree(InodeId::ROOT, &TREE_PATH.as_bytes()[1..]).await },
+    )
     .await;
 }

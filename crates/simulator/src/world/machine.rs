@@ -102,10 +102,15 @@ impl Machine {
         self.lose_power();
         disks.iter().for_each(|disk| disk.set_capacity(DISK_CAPACITY_BYTES));
         *self.disks.lock() = disks;
+        self.mark_disks_as_old();
+    }
+
+    /// Records that a start may find an earlier state than the last run has left.
+    pub fn mark_disks_as_old(&self) {
         self.conditions.lock().has_old_disks = true;
     }
 
-    /// Returns whether [`Machine::replace_disks`] was called since the disks were last empty.
+    /// Returns whether [`Machine::mark_disks_as_old`] was called since the disks were last empty.
     pub fn has_old_disks(&self) -> bool {
         self.conditions.lock().has_old_disks
     }
@@ -149,6 +154,11 @@ impl Machine {
     /// Moves the wall clock forward by `step`.
     pub fn advance_wall_clock(&self, step: Duration) {
         self.conditions.lock().wall_clock_offset += step;
+    }
+
+    /// Moves the wall clock back by `step`, which earlier steps forward must cover.
+    pub fn rewind_wall_clock(&self, step: Duration) {
+        self.conditions.lock().wall_clock_offset -= step;
     }
 
     /// Sets the wall clock to a random time, and advances the boot clock by `boot_clock_step`.

@@ -73,6 +73,8 @@ struct Links {
     partition_counts: BTreeMap<(Name, Name), u32>,
     powered_off_machines: BTreeSet<Name>,
     max_extra_delay_milliseconds: u64,
+    /// The time that each packet waits before a congested machine.
+    input_delays: BTreeMap<Name, Duration>,
 }
 
 impl Links {
@@ -92,7 +94,8 @@ impl Links {
     /// Returns when a packet that is sent now arrives, unless the link is down.
     fn draw_arrival_time(&self, world: &World, sender: &Name, receiver: &Name) -> Option<Instant> {
         let max_milliseconds = if world.draw_bool(0.05) { 20 + self.max_extra_delay_milliseconds } else { 3 };
-        self.is_up(sender, receiver).then(|| Instant::now() + world.draw_duration(max_milliseconds))
+        let input_delay = self.input_delays.get(receiver).copied().unwrap_or_default();
+        self.is_up(sender, receiver).then(|| Instant::now() + input_delay + world.draw_duration(max_milliseconds))
     }
 }
 
@@ -138,6 +141,11 @@ impl Network {
     /// Delays one packet in twenty by up to `max_milliseconds` more.
     pub fn set_extra_delay(&self, max_milliseconds: u64) {
         self.0.lock().links.max_extra_delay_milliseconds = max_milliseconds;
+    }
+
+    /// Delays every packet to the machine `receiver`.
+    pub fn set_input_delay(&self, receiver: &Name, delay: Duration) {
+        self.0.lock().links.input_delays.insert(receiver.clone(), delay);
     }
 
     /// Returns the IDs of the open connections that the machine `caller` has made.

@@ -15,9 +15,9 @@ use tokio::time::{Instant, sleep};
 
 use super::CodingIntervals;
 use super::release::handle_submit_inventory;
-use crate::deletion::Deleter;
+use crate::maintenance::deletion::Deleter;
 use crate::node::{CALL_TIMEOUT, Node};
-use crate::space::Space;
+use crate::space::admission::Space;
 
 /// Time between two checks of the store's space, and before an unanswered inventory is repeated.
 const POLL_INTERVAL: Duration = Duration::from_millis(500);

@@ -8,8 +8,8 @@ use epochfs_replication::{CodedIndex, Phase};
 use epochfs_types::{Descriptor, Version, VersionRange};
 use futures::{StreamExt, TryStreamExt, stream};
 
+use crate::migration::transfer::Fetcher;
 use crate::node::Node;
-use crate::transfer::Fetcher;
 
 /// Limit on the extents whose ranges are pulled at the same time.
 const MAX_CONCURRENT_PULLS: usize = 16;

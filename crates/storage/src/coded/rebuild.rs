@@ -15,11 +15,11 @@ use futures::future::{join_all, try_join_all};
 use super::conversion::{Converter, Job};
 use super::get_conditions;
 use super::reconstruction::{HolderSource, Interruption};
-use crate::append::Replication;
+use crate::migration::pacer::Activity;
 use crate::node::{CALL_TIMEOUT, DISK_CALL_TIMEOUT};
-use crate::pacer::Activity;
-use crate::record_content::RecordContent;
-use crate::space::Reservation;
+use crate::space::admission::Reservation;
+use crate::write::append::Replication;
+use crate::write::record_content::RecordContent;
 
 /// A server for each fragment to rebuild, by index.
 type Spares = BTreeMap<usize, ServerId>;

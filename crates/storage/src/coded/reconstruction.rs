@@ -13,9 +13,9 @@ use epochfs_replication::FragmentHealth;
 use epochfs_transport::{Payload, Reply};
 use epochfs_types::{Checksums, Descriptor, PayloadRanges, Version, split_into_blocks};
 
+use crate::migration::transfer_source::TransferSource;
 use crate::node::{DISK_CALL_TIMEOUT, Node};
-use crate::record_content::RecordContent;
-use crate::transfer_source::TransferSource;
+use crate::write::record_content::RecordContent;
 
 /// Why a conversion has ended early.
 pub enum Interruption {

@@ -20,11 +20,11 @@ use super::get_conditions;
 use super::inventory::InventorySender;
 use super::policies::PolicyFollower;
 use super::reports::ReportSender;
-use crate::deletion::Deleter;
 use crate::group::LockedGroup;
-use crate::map_follower::View;
+use crate::maintenance::deletion::Deleter;
+use crate::map::follower::View;
+use crate::migration::transfer::{ExtentFilter, Fetcher};
 use crate::node::{CALL_TIMEOUT, Node, create_backoff};
-use crate::transfer::{ExtentFilter, Fetcher};
 
 /// Time between two checks of the groups that have descriptors.
 const POLL_INTERVAL: Duration = Duration::from_millis(200);

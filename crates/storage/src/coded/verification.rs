@@ -12,8 +12,8 @@ use futures::{StreamExt, stream};
 
 use super::listing::DescriptorLister;
 use super::reconstruction::HolderSource;
+use crate::migration::transfer_source::TransferSource;
 use crate::node::Node;
-use crate::transfer_source::TransferSource;
 
 /// Limit on the extents of one request whose fragments are in memory.
 const MAX_CONCURRENT_EXTENTS: usize = 8;

@@ -4,14 +4,14 @@ use std::sync::Arc;
 
 use epochfs_runtime::DiskSpace;
 
-use super::{Allocator, Directory, LANE_KINDS, PayloadClass};
-use crate::lane::Lane;
-use crate::log::Stream;
+use super::{Allocator, Directory, PayloadClass, WRITE_QUEUE_KINDS};
+use crate::format::segment::Segment;
+use crate::log::tail::Stream;
+use crate::log::write_queue::WriteQueue;
 use crate::options::Geometry;
-use crate::segment::Segment;
 
-pub(crate) fn count_lanes_per_directory(geometry: &Geometry) -> usize {
-    LANE_KINDS.len() * geometry.writer_count
+pub(crate) fn count_write_queues_per_directory(geometry: &Geometry) -> usize {
+    WRITE_QUEUE_KINDS.len() * geometry.writer_count
 }
 
 impl Allocator {
@@ -22,25 +22,28 @@ impl Allocator {
         self.sync_positions.resize(table.len() + 1, 0);
         for directory_index in self.directories.len()..table.len() {
             self.directories.push(Directory::default());
-            for (class, mode) in LANE_KINDS.into_iter().flat_map(|kind| std::iter::repeat_n(kind, writer_count)) {
+            for (class, mode) in WRITE_QUEUE_KINDS.into_iter().flat_map(|kind| std::iter::repeat_n(kind, writer_count))
+            {
                 let stream = if class == PayloadClass::Fragment {
                     Stream::Fragments { directory_index }
                 } else {
                     Stream::Records
                 };
-                self.lanes.push(Lane::new(mode, stream, sector_bytes));
+                self.write_queues.push(WriteQueue::new(mode, stream, sector_bytes));
             }
         }
-        let lanes = self.lanes.chunks_mut(count_lanes_per_directory(&self.geometry));
-        for ((directory, source), lanes) in self.directories.iter_mut().zip(table.iter()).zip(lanes) {
+        let write_queues = self.write_queues.chunks_mut(count_write_queues_per_directory(&self.geometry));
+        for ((directory, source), write_queues) in self.directories.iter_mut().zip(table.iter()).zip(write_queues) {
             let mut mirrors = mirror_indexes.iter().filter(|index| table[**index].shares_file_system(source));
             (directory.is_active, directory.share_count) = (source.is_active(), table.count_shares(source));
             directory.index_group = mirrors.next().map(|index| (*index, 1 + mirrors.count() as u64));
             if !directory.is_active {
-                lanes.iter_mut().for_each(|lane| lane.close_segment_if(|_| true));
+                write_queues.iter_mut().for_each(|write_queue| write_queue.close_segment_if(|_| true));
             }
             if !source.is_writable() {
-                lanes.iter_mut().for_each(|lane| (lane.queue, lane.queued_bytes) = Default::default());
+                write_queues
+                    .iter_mut()
+                    .for_each(|write_queue| (write_queue.queue, write_queue.queued_bytes) = Default::default());
                 (directory.pool, directory.pool_bytes, directory.queued_bytes) = Default::default();
             }
         }

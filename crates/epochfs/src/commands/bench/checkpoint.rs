@@ -61,6 +61,9 @@ pub struct CheckpointArguments {
     /// The phases to run
     #[arg(long, value_enum, ignore_case = true, value_delimiter = ',', default_value = "write,verify,delete")]
     phase: Vec<CheckpointPhase>,
+    /// Verify slabs with this number of ranks, which divide each variable anew [default: --ranks]
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..=MAX_MOUNT_RANK_COUNT as i64), conflicts_with = "only_ranks", value_name = "COUNT")]
+    read_ranks: Option<u32>,
 }
 
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
@@ -125,7 +128,13 @@ pub async fn run_checkpoint(global: &GlobalArguments, arguments: CheckpointArgum
         !should_delete || arguments.workload.only_ranks.is_none(),
         "the delete phase removes the files of all ranks; with --only-ranks, pass --phase write or --phase verify"
     );
+    ensure!(
+        arguments.read_ranks.is_none() || arguments.workload.pattern == Pattern::Slabs,
+        "--read-ranks needs --pattern slabs; the pattern is {}",
+        arguments.workload.pattern
+    );
     let mut workload = arguments.workload.validate(global)?;
+    workload.checkpoint.read_rank_count = arguments.read_ranks;
     let mut report = workload.create_report();
     if should_write {
         report.write = Some(workload.write_checkpoint(should_delete).await?);
@@ -227,7 +236,9 @@ impl Workload {
     }
 
     async fn run_phase(&mut self, operation: Operation) -> Result<PhaseReport> {
-        let phase = self.runner.prepare_phase(self.checkpoint, operation, self.ranks.clone()).await?;
+        let read_rank_count = self.checkpoint.read_rank_count.filter(|_| operation == Operation::Verify);
+        let ranks = read_rank_count.map_or(self.ranks.clone(), |rank_count| 0..rank_count);
+        let phase = self.runner.prepare_phase(self.checkpoint, operation, ranks).await?;
         match self.start_time.take().map(|time| time.duration_since(SystemTime::now())) {
             Some(Ok(delay)) => tokio::time::sleep(delay).await,
             Some(Err(error)) => {

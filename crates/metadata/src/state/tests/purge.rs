@@ -7,7 +7,13 @@ const DAY: Duration = Duration::from_secs(86_400);
 
 impl Namespace {
     fn advance_days(&mut self, day_count: u32) {
+        self.confirm_time();
         self.fixture.time.0 += (day_count * DAY).as_nanos() as i64;
+        self.confirm_time();
+    }
+
+    fn confirm_time(&mut self) {
+        self.fixture.apply(Change::RecordClockCheck(Some(self.fixture.time))).unwrap();
     }
 
     fn set_period(
@@ -22,7 +28,7 @@ impl Namespace {
 
     fn list_unused(&self, path: &str, user: Option<User>) -> Vec<String> {
         let request = ListUnusedFiles { directory_id: self.resolve_path(path).unwrap(), user, after_cookie: 0 };
-        let files = self.fixture.state.list_unused_files(&request, self.fixture.time.get_next()).unwrap().files;
+        let files = self.fixture.state.list_unused_files(&request).unwrap().files;
         let mut names = Vec::from_iter(files.into_iter().map(|file| String::from_utf8(file.name).unwrap()));
         names.sort();
         names
@@ -139,6 +145,37 @@ fn owner_purges_only_own_files_and_cannot_lengthen_the_period_of_root() {
     namespace.advance_days(3);
     assert_eq!(namespace.list_unused("/s", Some(build_user())), ["foreign", "own"]);
     assert_eq!(namespace.list_unused("/s", Some(User { user_id: OTHER_ID, ..build_user() })), [""; 0]);
+}
+
+#[test]
+fn wrong_clock_of_the_leader_removes_no_used_file() {
+    let mut namespace = Namespace::new(FeatureVersion::LATEST);
+    let shift_clock =
+        |namespace: &mut Namespace, day_count: i64| namespace.fixture.time.0 += day_count * DAY.as_nanos() as i64;
+    namespace.advance_days(100);
+    // The first rule is stamped by a clock that is behind.
+    shift_clock(&mut namespace, -50);
+    namespace.create_paths(["/old"]);
+    namespace.set_period("/", None, Some(2)).unwrap();
+    shift_clock(&mut namespace, 50);
+    namespace.confirm_time();
+    assert_eq!(namespace.list_unused("/", None), [""; 0]);
+
+    shift_clock(&mut namespace, 10);
+    namespace.purge_names("/", &["old"]);
+    assert_eq!(Vec::from_iter(namespace.list_files()), ["/old"], "a command's own time counts");
+    namespace.confirm_time();
+    assert_eq!(namespace.list_unused("/", None), ["old"]);
+
+    // The clock steps back and returns between two checks.
+    shift_clock(&mut namespace, -5);
+    namespace.create_paths(["/new"]);
+    shift_clock(&mut namespace, 5);
+    assert_eq!(namespace.list_unused("/", None), [""; 0]);
+    namespace.advance_days(1);
+    assert_eq!(namespace.list_unused("/", None), ["old"]);
+    namespace.advance_days(2);
+    assert_eq!(namespace.list_unused("/", None), ["new", "old"]);
 }
 
 #[test]

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use epochfs_map::Member;
-use epochfs_protocol::coding::{InventoryEntry, SubmitInventory};
+use epochfs_protocol::coding::{InventoryEntry, SetCoding, SubmitInventory};
 use tokio::time::sleep;
 
 use super::scripted_write::{ScriptedWrite, call_server};
@@ -27,6 +27,29 @@ pub async fn commit_of_released_fragments(injector: Arc<Injector>) {
     injector.power_off_nodes(&[get_primary(&injector.cluster).await], Duration::ZERO).await;
     sleep(REACTION_TIME).await;
     require_refusal(&write).await;
+}
+
+/// Puts arrive after an epoch that leaves their group unchanged, and again after a new configuration.
+pub async fn put_with_an_old_epoch(injector: Arc<Injector>) {
+    let (cluster, mut write) = (&injector.cluster, ScriptedWrite::create(&injector.cluster).await);
+    let (old_epoch, replaces_primary) = (cluster.fetch_map().await.epoch, cluster.world.draw_bool(0.5));
+    if replaces_primary {
+        injector.power_off_nodes(&[get_primary(cluster).await], Duration::ZERO).await;
+    } else {
+        let replicate_after = Some(Duration::from_secs(3600));
+        injector.operator.set_coding(SetCoding { replicate_after, ..SetCoding::default() }).await;
+    }
+    sleep(REACTION_TIME).await;
+    for index in 0..write.holders.len() {
+        let result = write.send_put_with_epoch(index, true, old_epoch).await;
+        assert!(result.is_ok(), "refused put: an active holder has answered {result:?}");
+    }
+    if replaces_primary {
+        require_refusal(&write).await;
+        write.put_fragments().await;
+    }
+    write.commit_descriptor().await.expect("the receipts are as new as the configuration");
+    write.check_contents().await;
 }
 
 /// Between its receipt and the commit, a holder restarts with a disk from before the put.

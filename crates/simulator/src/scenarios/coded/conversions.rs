@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use epochfs_protocol::admin::SetMigration;
 use epochfs_types::{MIN_WIDTH, REPLICA_COUNT};
-use futures::future::select;
+use futures::future::{join_all, select};
 use tokio::time::{sleep, timeout};
 
 use super::scripted_write::ScriptedWrite;
@@ -132,12 +132,13 @@ pub async fn urgent_conversion_at_a_busy_holder(injector: Arc<Injector>) {
         operator.set_migration(&SetMigration { ignores_clients: Some(true), ..SetMigration::default() }).await;
         timeout(2 * MESSAGE_DELAY, wait_until(is_converted)).await.expect("an urgent conversion yields to writes");
     };
-    let repeat_put = async {
+    let repeat_put = async |_| {
         loop {
-            write.put_fragment(0).await;
+            write.call_holder(0, true, cluster.fetch_map().await.epoch).await.expect("the holder has space");
             sleep(POLL_INTERVAL).await;
         }
     };
-    select(pin!(convert), pin!(repeat_put)).await;
+    // A few delayed packets of a single writer would leave the holder idle.
+    select(pin!(convert), pin!(join_all((0..3).map(repeat_put)))).await;
     write.check_contents().await;
 }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use epochfs_protocol::admin::Health;
+use epochfs_protocol::admin::{Health, ServerChange};
 use epochfs_protocol::coding::CheckFragments;
 use epochfs_protocol::storage::Fence;
 use tokio::time::sleep;
@@ -129,6 +129,31 @@ pub async fn three_holders_down(injector: Arc<Injector>) {
     drop(holds);
     wait_until(|| last_holder.is_retired()).await;
     write.check_contents().await;
+}
+
+/// The primary and two servers without data fail, and the group activates late. Their removal waits for its report.
+pub async fn removal_during_a_slow_activation(injector: Arc<Injector>) {
+    let (cluster, members) = (&injector.cluster, list_members(&injector.cluster).await);
+    let mut survivors = cluster.list_nodes(&[NodeKind::Storage]);
+    survivors.retain(|node| !members.iter().any(|member| Arc::ptr_eq(member, node)));
+    let mut failed_nodes = survivors.split_off(survivors.len() - 2);
+    failed_nodes.push(members[0].clone());
+    survivors.extend_from_slice(&members[1..]);
+    let holds = Vec::from_iter(failed_nodes.iter().map(Node::hold_restart));
+    failed_nodes.iter().for_each(|node| node.machine.lose_power());
+    let delay_activation = async {
+        wait_for_liveness(cluster, &failed_nodes, true).await;
+        sleep(REACTION_TIME).await;
+    };
+    let remove_servers = async {
+        wait_for_liveness(cluster, &failed_nodes, true).await;
+        let changes = list_names(&failed_nodes).into_iter().map(|name| (name, ServerChange::RemoveLost)).collect();
+        cluster.create_admin_client().change_servers(changes, true).await
+    };
+    let ((), result) = tokio::join!(injector.block_messages(&survivors, &survivors, delay_activation), remove_servers);
+    assert!(result.is_ok(), "refused removal: no data is lost, but the result is {result:?}");
+    drop(holds);
+    wait_for_liveness(cluster, &failed_nodes, false).await;
 }
 
 /// A holder moves into the failure domain of another. The health is not `ok` until the extent has three copies.

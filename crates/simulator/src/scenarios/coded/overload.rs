@@ -15,6 +15,9 @@ use crate::settings::Settings;
 
 const STRIPE_COUNT: u64 = 6;
 const MAX_DISK_DELAY: Duration = Duration::from_millis(400);
+/// Longer than the timeouts of a heartbeat and of the leader's probe, and shorter than that of a ping.
+const INPUT_DELAY: Duration = Duration::from_millis(900);
+const CONGESTION_TIME: Duration = Duration::from_secs(15);
 const LARGE_STRIPE_BYTES: usize = 4 << 20;
 const LARGE_STRIPE_COUNT: usize = 28;
 /// Too short for a put to lag.
@@ -46,6 +49,22 @@ pub async fn checkpoint_on_busy_servers(injector: Arc<Injector>) {
         assert_eq!(counts, (0, 0), "needless retries: {statistics:?}");
     }
     servers.iter().for_each(|server| server.machine.set_extra_disk_delay(Duration::ZERO));
+}
+
+pub fn use_five_members(settings: &mut Settings) {
+    super::use_idle_pool(settings);
+    (settings.service_member_count, settings.actor_counts) = (5, Default::default());
+}
+
+/// All packets to one server suddenly wait in a queue. The map does not change.
+pub async fn server_with_a_congested_input(injector: Arc<Injector>) {
+    let (cluster, [server]) = (&injector.cluster, injector.cluster.draw_servers());
+    sleep(REACTION_TIME).await;
+    let expected_epoch = cluster.fetch_map().await.epoch;
+    cluster.world.network.set_input_delay(&server.machine.name, INPUT_DELAY);
+    sleep(CONGESTION_TIME).await;
+    cluster.world.network.set_input_delay(&server.machine.name, Duration::ZERO);
+    assert_eq!(cluster.fetch_map().await.epoch, expected_epoch, "false verdict on {}", server.machine.name);
 }
 
 pub fn use_large_stripes(settings: &mut Settings) {

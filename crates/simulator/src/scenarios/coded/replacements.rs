@@ -1,4 +1,4 @@
-//! Drains beside coded writes, and the order in which a drain moves data.
+//! Drains and failures beside coded writes, and the order in which a drain moves data.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,10 +9,12 @@ use futures::future::join;
 use tokio::time::sleep;
 
 use super::{REACTION_TIME, STRIPE_BYTES, check_range, generate_data, save_range};
+use crate::cluster::Cluster;
 use crate::faults::Injector;
-use crate::node::NodeKind;
+use crate::node::{Node, NodeKind};
 use crate::scenarios::run_without_error;
 use crate::settings::Settings;
+use crate::world::CrashKind;
 
 const PATH: &str = "/checkpoint";
 
@@ -23,14 +25,19 @@ pub fn use_wide_pool(settings: &mut Settings) {
     settings.write_buffer_bytes = 64 << 20;
 }
 
+/// The first two spares of most holders are in their own racks.
+pub fn use_racks(settings: &mut Settings) {
+    use_wide_pool(settings);
+    (settings.server_count, settings.domain_count) = (36, Some(12));
+}
+
 pub fn use_slow_migration(settings: &mut Settings) {
     use_wide_pool(settings);
     (settings.stripe_size_bytes, settings.migration.max_bytes_per_second) = (64 << 10, Some(Some(256 << 10)));
 }
 
-/// Several holders of each write drain while its puts are in flight. It stays coded.
-pub async fn drain_during_coded_writes(injector: Arc<Injector>) {
-    let cluster = &injector.cluster;
+/// Writes a file while `cause_event` runs, and returns the number of writes that were replicated.
+async fn count_fallbacks(cluster: &Cluster, cause_event: impl Future<Output = ()>) -> u64 {
     sleep(REACTION_TIME).await;
     let (client_node, servers) = (cluster.draw_node(&[NodeKind::Client]), cluster.list_nodes(&[NodeKind::Storage]));
     let data = generate_data(cluster, 4 * STRIPE_BYTES as usize);
@@ -41,15 +48,33 @@ pub async fn drain_during_coded_writes(injector: Arc<Injector>) {
         file.write(0, written_data).await?;
         file.close().await.map(|()| client.get_statistics().coding_fallback_count)
     });
-    let drain = async {
+    let event = async {
         sleep(Duration::from_millis(cluster.world.draw_value(0..30))).await;
-        let drained_count = cluster.world.draw_value(2..=4);
+        cause_event.await;
+    };
+    let (fallback_count, ()) = join(write, event).await;
+    servers.iter().for_each(|node| node.machine.set_extra_disk_delay(Duration::ZERO));
+    check_range(cluster, PATH, 0, &data).await;
+    fallback_count
+}
+
+/// Several holders of each write drain while its puts are in flight. It stays coded.
+pub async fn drain_during_coded_writes(injector: Arc<Injector>) {
+    let drain = async {
+        let drained_count = injector.cluster.world.draw_value(2..=4);
         injector.operator.drain_servers(|names| names.into_iter().step_by(3).take(drained_count).collect()).await;
     };
-    let (fallback_count, ()) = join(write, drain).await;
-    servers.iter().for_each(|node| node.machine.set_extra_disk_delay(Duration::ZERO));
-    assert_eq!(fallback_count, 0, "writes were replicated because of a drain");
-    check_range(cluster, PATH, 0, &data).await;
+    assert_eq!(count_fallbacks(&injector.cluster, drain).await, 0, "writes were replicated because of a drain");
+}
+
+/// The servers of a rack are killed while puts are in flight, so that holders fail with their spares. The writes stay coded.
+pub async fn rack_failure_during_coded_writes(injector: Arc<Injector>) {
+    let rack = injector.cluster.draw_domains::<1>();
+    let _holds = Vec::from_iter(rack.iter().map(Node::hold_restart));
+    let kill_rack = async {
+        rack.iter().filter_map(|node| node.machine.get_process()).for_each(|process| process.crash(CrashKind::Kill));
+    };
+    assert_eq!(count_fallbacks(&injector.cluster, kill_rack).await, 0, "writes were replicated because of a failure");
 }
 
 /// Returns when all clients have the new setting, which they learn from the refusal of a write.

@@ -10,7 +10,7 @@ use epochfs_protocol::storage::{Fence, Refusal, Write, WriteContent, WriteStage}
 use epochfs_protocol::{Method, Role};
 use epochfs_transport::Payload;
 use epochfs_types::{
-    Descriptor, Generation, GroupIndex, MIN_WIDTH, PayloadRanges, Receipt, RequestId, ServerId, SessionId,
+    Descriptor, Epoch, Generation, GroupIndex, MIN_WIDTH, PayloadRanges, Receipt, RequestId, ServerId, SessionId,
 };
 use tokio::time::sleep;
 
@@ -119,20 +119,30 @@ impl ScriptedWrite {
     }
 
     async fn send_put(&mut self, index: usize, has_payload: bool) -> Result<(), Refusal> {
-        let fragment = has_payload.then(|| &self.fragments[index]);
-        let channel = create_endpoint(Role::Client).get_channel(&self.holders[index].machine.get_address(), 0);
         loop {
-            let request = PutFragment {
-                fence: self.create_fence(self.descriptor.receipts[index].server_id).await,
-                key: self.descriptor.get_fragment_key(index),
-                checksums: fragment.map(|fragment| fragment.checksums.clone()).unwrap_or_default(),
-            };
-            let payload = fragment.map(|fragment| fragment.chunks.iter().cloned().collect()).unwrap_or_default();
-            match channel.start_call(&request, payload).receive_reply().await.expect("the holder runs").response {
+            let epoch = self.cluster.fetch_map().await.epoch;
+            match self.send_put_with_epoch(index, has_payload, epoch).await {
                 Err(Refusal::StaleEpoch { .. }) => {}
-                result => return result.map(|receipt| self.descriptor.receipts[index] = receipt),
+                result => return result,
             }
         }
+    }
+
+    pub async fn send_put_with_epoch(&mut self, index: usize, has_payload: bool, epoch: Epoch) -> Result<(), Refusal> {
+        self.call_holder(index, has_payload, epoch).await.map(|receipt| self.descriptor.receipts[index] = receipt)
+    }
+
+    /// Sends a put for the fragment with `index`, and leaves the descriptor unchanged.
+    pub async fn call_holder(&self, index: usize, has_payload: bool, epoch: Epoch) -> Result<Receipt, Refusal> {
+        let fragment = has_payload.then(|| &self.fragments[index]);
+        let channel = create_endpoint(Role::Client).get_channel(&self.holders[index].machine.get_address(), 0);
+        let request = PutFragment {
+            fence: Fence { epoch, server_id: self.descriptor.receipts[index].server_id, session_id: Some(SESSION_ID) },
+            key: self.descriptor.get_fragment_key(index),
+            checksums: fragment.map(|fragment| fragment.checksums.clone()).unwrap_or_default(),
+        };
+        let payload = fragment.map(|fragment| fragment.chunks.iter().cloned().collect()).unwrap_or_default();
+        channel.start_call(&request, payload).receive_reply().await.expect("the holder runs").response
     }
 
     /// Sends the commit with the current map, until it is saved or its receipts are refused.

@@ -1,0 +1,45 @@
+//! Detects that the log has lost its last commit.
+//!
+//! redb and the journal take a last commit with a wrong checksum for an interrupted one, and end before it. Each commit
+//! therefore stores its number, which is copied to a second file once the commit is durable. If a power loss leaves
+//! that file outdated, the directory is an old one, which `recovery` handles with the help of the other voters.
+
+use std::io::IoSlice;
+use std::sync::Arc;
+
+use epochfs_runtime::{Disk, DiskFile, record_coverage};
+
+use crate::StateError;
+use crate::storage::database::{decode_record, encode_record};
+
+pub(crate) const FILE_SUFFIX: &str = ".commit-count";
+/// A count and its checksum.
+const FILE_BYTES: usize = 12;
+
+pub(crate) struct CommitCounter {
+    file: Arc<dyn DiskFile>,
+}
+
+impl CommitCounter {
+    /// Opens the counter of the log `name`, which has `commit_count` commits. Fails if it lacks a counted one.
+    pub fn open(disk: &dyn Disk, name: &str, commit_count: u64) -> Result<Self, StateError> {
+        let file = disk.open_file(&format!("{name}{FILE_SUFFIX}"))?;
+        disk.sync_directory()?;
+        let bytes = file.read_to_vec(0, FILE_BYTES.min(file.get_length()? as usize))?;
+        let expected_count = decode_record(&bytes).map_or(0, u64::from_le_bytes);
+        if commit_count < expected_count {
+            record_coverage("raft: lost commit detected");
+            return Err(format!("{name} has {commit_count} intact commits of {expected_count}").into());
+        }
+        Ok(Self { file })
+    }
+
+    /// Records that `commit_count` commits are durable. With `is_sole_voter`, it also syncs the count.
+    pub fn record_count(&self, commit_count: u64, is_sole_voter: bool) -> Result<(), StateError> {
+        self.file.write_at(0, &mut [IoSlice::new(&encode_record(&commit_count.to_le_bytes())?)])?;
+        if is_sole_voter {
+            self.file.sync_data()?;
+        }
+        Ok(())
+    }
+}

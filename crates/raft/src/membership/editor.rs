@@ -1,0 +1,232 @@
+//! Lists and changes the members of a service.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use epochfs_protocol::LeaderResponse;
+use epochfs_protocol::raft::{ChangeMembers, MemberChangeError, MemberRole, MemberStatus};
+use epochfs_runtime::record_coverage;
+use epochfs_transport::TransportError;
+use futures::future::join_all;
+use openraft::{ChangeMembers as Edit, LogIdOptionExt};
+use tokio::time::sleep;
+
+use crate::member::Member;
+use crate::peer::messages::{Describe, Description};
+use crate::peer::network::HEARTBEAT_CHANNEL;
+use crate::types::{MemberId, MemberInfo};
+
+/// `None` means that this member is no longer the leader.
+type ChangeResult<T> = Option<Result<T, MemberChangeError>>;
+
+pub(crate) struct MembershipEditor {
+    member: Arc<Member>,
+    /// Held during a change of the members.
+    change_lock: tokio::sync::Mutex<()>,
+}
+
+impl MembershipEditor {
+    pub fn new(member: Arc<Member>) -> Self {
+        Self { member, change_lock: Default::default() }
+    }
+
+    pub async fn handle_list(&self) -> LeaderResponse<Vec<MemberStatus>> {
+        self.member.run_as_leader(self.member.get_leader_term()?, async { Some(self.probe_members().await) }).await
+    }
+
+    pub async fn handle_change(
+        &self,
+        request: ChangeMembers,
+    ) -> LeaderResponse<Result<Vec<MemberStatus>, MemberChangeError>> {
+        Ok(self.change_members_if(&request, || true).await?.map(|()| self.list_members()))
+    }
+
+    /// As the leader, finishes interrupted changes, and swaps in nodes that have restarted with an empty directory.
+    pub async fn maintain_members(&self) {
+        let mut leadership = self.member.leadership.subscribe();
+        while leadership.wait_for(Option::is_some).await.is_ok() {
+            sleep(self.member.options.get_silence_timeout()).await;
+            if let Ok(_guard) = self.change_lock.try_lock()
+                && let Ok(term) = self.member.get_leader_term()
+            {
+                // A change that fails here is attempted again in the next iteration.
+                let _ = self.member.run_as_leader(term, self.leave_joint_configuration()).await;
+            }
+            let membership = self.member.get_membership();
+            for (member_id, member) in membership.nodes().filter(|(id, _)| !self.member.is_reachable(**id)) {
+                let description = self.member.fetch_description(&member.address).await;
+                if description.is_some_and(|description| description.member_id != *member_id) {
+                    record_coverage("raft: empty member found");
+                    // An operator's change that runs first may remove the member.
+                    let request = ChangeMembers { add_address: Some(member.address.clone()), remove_member: None };
+                    let result = self
+                        .change_members_if(&request, || self.member.get_membership().get_node(member_id).is_some())
+                        .await;
+                    tracing::info!(address = member.address, ?result, "replacing a member that has a new directory");
+                }
+            }
+        }
+    }
+
+    /// Returns the number of entries that the member `member_id` is known to have.
+    fn get_entry_count(&self, member_id: MemberId) -> u64 {
+        self.member.read_metrics(|metrics| *metrics.replication.as_ref()?.get(&member_id)?).next_index()
+    }
+
+    fn list_members(&self) -> Vec<MemberStatus> {
+        let membership = self.member.get_membership();
+        // The followers commit entries that the leader's own disk has not stored.
+        let entry_count = membership.nodes().map(|(id, _)| self.get_entry_count(*id)).max().unwrap_or(0);
+        let get_status = |(&member_id, member): (&MemberId, &MemberInfo)| MemberStatus {
+            name: member.name.clone(),
+            address: member.address.clone(),
+            role: match membership.voter_ids().any(|voter| voter == member_id) {
+                true if member_id == self.member.log.member_id => MemberRole::Leader,
+                true => MemberRole::Follower,
+                false => MemberRole::Learner,
+            },
+            is_reachable: self.member.is_reachable(member_id),
+            missing_entry_count: entry_count.saturating_sub(self.get_entry_count(member_id)),
+            is_stalled: member_id == self.member.log.member_id && self.member.log.is_stalled(),
+        };
+        let mut members: Vec<_> = membership.nodes().map(get_status).collect();
+        members.sort_by(|first, second| first.name.cmp(&second.name));
+        members
+    }
+
+    /// Like [`Self::list_members`], but a member that has just stopped does not count as reachable.
+    async fn probe_members(&self) -> Vec<MemberStatus> {
+        let probes = self.list_members().into_iter().map(async |mut status| {
+            if status.is_reachable && status.role != MemberRole::Leader {
+                let channel = self.member.endpoint.get_channel(&status.address, HEARTBEAT_CHANNEL);
+                // A member that is only slow stays reachable for the silence timeout.
+                let result = channel.call(&Describe, self.member.options.heartbeat_interval).await;
+                status.is_reachable = matches!(result, Ok(_) | Err(TransportError::TimedOut));
+                status.is_stalled = result.is_ok_and(|description| description.is_stalled);
+            }
+            status
+        });
+        join_all(probes).await
+    }
+
+    /// Applies `request` if `is_needed` returns `true` after the earlier changes have ended.
+    async fn change_members_if(
+        &self,
+        request: &ChangeMembers,
+        is_needed: impl Fn() -> bool,
+    ) -> LeaderResponse<Result<(), MemberChangeError>> {
+        let term = self.member.get_leader_term()?;
+        self.member
+            .run_as_leader(term, async {
+                let _guard = self.change_lock.lock().await;
+                self.leave_joint_configuration().await?;
+                if is_needed() { self.apply_change(request).await } else { Some(Ok(())) }
+            })
+            .await
+    }
+
+    async fn apply_change(&self, request: &ChangeMembers) -> ChangeResult<()> {
+        let membership = self.member.get_membership();
+        // An added node replaces any earlier member at its address.
+        let is_removed = |member: &MemberInfo| {
+            request.remove_member.as_ref().is_some_and(|name| *name == member.name || *name == member.address)
+                || request.add_address.as_ref() == Some(&member.address)
+        };
+        let mut removed_ids: BTreeSet<_> =
+            membership.nodes().filter(|(_, member)| is_removed(member)).map(|(id, _)| *id).collect();
+        let mut voters: BTreeSet<_> = membership.voter_ids().filter(|id| !removed_ids.contains(id)).collect();
+        if let Some(address) = &request.add_address {
+            let member_id = match self.add_learner(address, &removed_ids).await? {
+                Ok(member_id) => member_id,
+                Err(error) => return Some(Err(error)),
+            };
+            let is_voter = |id| membership.voter_ids().any(|voter| voter == id);
+            if is_voter(member_id) && removed_ids.iter().any(|id| *id != member_id && is_voter(*id)) {
+                return Some(Err(MemberChangeError::AlreadyMember { address: address.clone() }));
+            }
+            removed_ids.remove(&member_id);
+            voters.insert(member_id);
+        }
+        if voters != membership.voter_ids().collect() {
+            let reachable_count = voters.iter().filter(|&&voter| self.member.is_reachable(voter)).count() as u32;
+            let voter_count = voters.len() as u32;
+            if reachable_count <= voter_count / 2 {
+                return Some(Err(MemberChangeError::NoMajority { reachable_count, voter_count }));
+            }
+            self.member.raft.change_membership(Edit::ReplaceAllVoters(voters), false).await.ok()?;
+            record_coverage("raft: voters changed");
+        }
+        removed_ids.retain(|id| self.member.get_membership().get_node(id).is_some());
+        if !removed_ids.is_empty() {
+            self.member.raft.change_membership(Edit::RemoveNodes(removed_ids), false).await.ok()?;
+        }
+        Some(Ok(()))
+    }
+
+    /// Adds the node at `address` unless it is a member, and returns its ID when it has the current entries.
+    async fn add_learner(&self, address: &str, removed_ids: &BTreeSet<MemberId>) -> ChangeResult<MemberId> {
+        let unreachable = MemberChangeError::Unreachable { address: address.to_owned() };
+        let Some(description) = self.member.fetch_description(address).await else { return Some(Err(unreachable)) };
+        let member_id = description.member_id;
+        let known_member = self.member.get_membership().get_node(&member_id).cloned();
+        if let Some(member) = known_member.as_ref().filter(|member| member.address != address) {
+            return Some(Err(MemberChangeError::DirectoryOfMember {
+                address: address.to_owned(),
+                name: member.name.clone(),
+            }));
+        }
+        if known_member.is_none() {
+            if let Err(error) = self.check_new_member(address, &description, removed_ids) {
+                return Some(Err(error));
+            }
+            let member = MemberInfo { name: description.name, address: address.to_owned() };
+            self.member.raft.add_learner(member_id, member, false).await.ok()?;
+        }
+        let required_entry_count = self.member.log.get_position().1.next_index();
+        let start_time = tokio::time::Instant::now();
+        while self.get_entry_count(member_id) < required_entry_count {
+            if start_time.elapsed() > self.member.options.get_silence_timeout() * 5
+                && !self.member.is_reachable(member_id)
+            {
+                if self.member.get_membership().voter_ids().all(|voter| voter != member_id) {
+                    self.member.raft.change_membership(Edit::RemoveNodes([member_id].into()), false).await.ok()?;
+                }
+                return Some(Err(unreachable));
+            }
+            sleep(self.member.options.heartbeat_interval).await;
+        }
+        Some(Ok(member_id))
+    }
+
+    fn check_new_member(
+        &self,
+        address: &str,
+        description: &Description,
+        removed_ids: &BTreeSet<MemberId>,
+    ) -> Result<(), MemberChangeError> {
+        let address = address.to_owned();
+        let membership = self.member.get_membership();
+        // A former member, or a learner whose addition was not committed, has a log that is consistent with this one.
+        let is_same_service = description.membership.nodes().any(|(id, _)| membership.get_node(id).is_some());
+        if description.service_name != self.member.service_name {
+            let (expected_service, actual_service) =
+                (self.member.service_name.to_owned(), description.service_name.clone());
+            Err(MemberChangeError::WrongService { address, expected_service, actual_service })
+        } else if description.membership.nodes().next().is_some() && !is_same_service {
+            Err(MemberChangeError::NotEmpty { address })
+        } else if membership.nodes().any(|(id, member)| member.name == description.name && !removed_ids.contains(id)) {
+            Err(MemberChangeError::DuplicateName { name: description.name.clone() })
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Finishes a change of the voters that an earlier leader started.
+    async fn leave_joint_configuration(&self) -> Option<()> {
+        if let [_, new_voters] = self.member.get_membership().get_joint_config().as_slice() {
+            record_coverage("raft: interrupted change finished");
+            self.member.raft.change_membership(Edit::ReplaceAllVoters(new_voters.clone()), false).await.ok()?;
+        }
+        Some(())
+    }
+}

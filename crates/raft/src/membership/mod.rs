@@ -1,0 +1,4 @@
+//! Creates a service, and changes its members.
+
+pub(crate) mod bootstrap;
+pub(crate) mod editor;

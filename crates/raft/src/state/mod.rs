@@ -1,0 +1,5 @@
+//! The replicated state, and its snapshots.
+
+pub(crate) mod machine;
+pub(crate) mod snapshot;
+pub(crate) mod store;

@@ -1,0 +1,89 @@
+//! redb databases on a [`Disk`], and the encoding of this crate's own records.
+
+use std::io;
+
+use epochfs_runtime::{Disk, run_blocking};
+use epochfs_types::compute_checksum;
+use redb::{Database, ReadTransaction, ReadableTable, TableError, WriteTransaction};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::storage::backend::Backend;
+use crate::storage::header_copy::HeaderCopy;
+use crate::{StateError, Table};
+
+/// Holds the named records of this crate, in each database.
+pub(crate) const RECORDS: Table = Table::new("raft");
+
+pub(crate) fn has_file(disk: &dyn Disk, name: &str) -> io::Result<bool> {
+    Ok(disk.list_files()?.iter().any(|file_name| file_name == name))
+}
+
+/// Removes the file `name` if it exists.
+pub(crate) fn remove_if_present(disk: &dyn Disk, name: &str) -> io::Result<()> {
+    if has_file(disk, name)? { disk.remove_file(name) } else { Ok(()) }
+}
+
+/// Opens the database in the file `name` and verifies its checksums. A missing one is created atomically.
+pub(crate) fn open_database(disk: &dyn Disk, name: &str, cache_size_bytes: usize) -> Result<Database, StateError> {
+    let header_copy = HeaderCopy::open(disk, name)?;
+    let mut builder = Database::builder();
+    builder.set_cache_size(cache_size_bytes);
+    if !has_file(disk, name)? {
+        let temporary_name = format!("{name}.new");
+        remove_if_present(disk, &temporary_name)?;
+        let database = builder.create_with_backend(Backend::new(disk.open_file(&temporary_name)?, header_copy))?;
+        disk.rename_file(&temporary_name, name)?;
+        disk.sync_directory()?;
+        return Ok(database);
+    }
+    // After a crash of the process alone, what is about to be recovered may be only in the page cache.
+    let file = disk.open_file(name)?;
+    file.reload_from_disk()?;
+    disk.sync_directory()?;
+    header_copy.iter().try_for_each(|header_copy| header_copy.restore_header(&*file))?;
+    let result = builder.set_check_integrity_on_open(true).create_with_backend(Backend::new(file, header_copy));
+    Ok(result.map_err(|error| format!("cannot open {name}: {error}"))?)
+}
+
+/// Runs `operation`, which may block on the disk, and converts its error for openraft.
+pub(crate) async fn run_storage_operation<T: Send + 'static>(
+    operation: impl FnOnce() -> Result<T, StateError> + Send + 'static,
+) -> io::Result<T> {
+    run_blocking(operation).await.map_err(io::Error::other)
+}
+
+/// Encodes `value` with a checksum.
+pub(crate) fn encode_record(value: &impl Serialize) -> Result<Vec<u8>, StateError> {
+    let mut bytes = postcard::to_vec(value)?;
+    bytes.extend(compute_checksum(&bytes).to_le_bytes());
+    Ok(bytes)
+}
+
+pub(crate) fn decode_record<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, StateError> {
+    match bytes.split_last_chunk() {
+        Some((body, checksum)) if u32::from_le_bytes(*checksum) == compute_checksum(body) => {
+            Ok(postcard::from_bytes(body)?)
+        }
+        _ => Err(format!("a stored record of {} bytes has a wrong checksum", bytes.len()).into()),
+    }
+}
+
+pub(crate) fn read_record<T: DeserializeOwned>(
+    transaction: &ReadTransaction,
+    name: &str,
+) -> Result<Option<T>, StateError> {
+    match transaction.open_table(RECORDS) {
+        Err(TableError::TableDoesNotExist(_)) => Ok(None),
+        table => table?.get(name.as_bytes())?.map(|bytes| decode_record(bytes.value())).transpose(),
+    }
+}
+
+pub(crate) fn write_record(
+    transaction: &WriteTransaction,
+    name: &str,
+    value: &impl Serialize,
+) -> Result<(), StateError> {
+    transaction.open_table(RECORDS)?.insert(name.as_bytes(), encode_record(value)?.as_slice())?;
+    Ok(())
+}

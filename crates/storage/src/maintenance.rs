@@ -1,0 +1,9 @@
+//! Deletion, verification and repair.
+
+pub(crate) mod deletion;
+pub(crate) mod disks;
+pub(crate) mod repair;
+pub(crate) mod scrub;
+pub(crate) mod skipped_copies;
+pub(crate) mod survey;
+pub(crate) mod unrepairable;
