@@ -1,8 +1,8 @@
 //! The cluster's feature version, and the encodings that depend on it.
 //!
 //! postcard has no field names, so a program cannot skip a field that it does not know. A field with
-//! `#[serde(with = "epochfs_types::since_v4")]` is therefore absent from the encodings before [`FeatureVersion::V4`],
-//! and decodes from them as its default. `since_v2` and `since_v3` mark the stored fields of those versions.
+//! `#[serde(with = "epochfs_types::since_v5")]` is therefore absent from the encodings before [`FeatureVersion::V5`],
+//! and decodes from them as its default. `since_v2` to `since_v4` mark the stored fields of those versions.
 
 use std::cell::Cell;
 use std::fmt;
@@ -19,8 +19,10 @@ pub enum FeatureVersion {
     V2 = 2,
     /// Release `5a3ec60`.
     V3 = 3,
-    /// Release 0.4.0.
+    /// Release `c66a8388`.
     V4 = 4,
+    /// Release 0.5.0.
+    V5 = 5,
 }
 
 /// Starts a stored value of [`FeatureVersion::V2`]. It is an overlong varint, with which no value of `V1` starts.
@@ -29,6 +31,8 @@ const V2_PREFIX: [u8; 2] = [0x80, 0x00];
 const V3_PREFIX: [u8; 3] = [0x80, 0x80, 0x00];
 /// Starts a stored value of [`FeatureVersion::V4`].
 const V4_PREFIX: [u8; 4] = [0x80, 0x80, 0x80, 0x00];
+/// Starts a stored value of [`FeatureVersion::V5`].
+const V5_PREFIX: [u8; 5] = [0x80, 0x80, 0x80, 0x80, 0x00];
 
 thread_local! {
     /// serde passes no context to the fields of a derived implementation.
@@ -37,12 +41,12 @@ thread_local! {
 
 impl FeatureVersion {
     /// The version of a new cluster, and the highest that this program supports.
-    pub const LATEST: Self = Self::V4;
+    pub const LATEST: Self = Self::V5;
     /// The version of the previous release. Older programs cannot connect, and a service whose stored state is older
     /// raises it with its first change. Only log replay and stored data therefore have a lower version.
-    pub const OLDEST_RUNNING: Self = Self::V3;
+    pub const OLDEST_RUNNING: Self = Self::V4;
     /// Every version, in ascending order.
-    pub const ALL: [Self; 4] = [Self::V1, Self::V2, Self::V3, Self::V4];
+    pub const ALL: [Self; 5] = [Self::V1, Self::V2, Self::V3, Self::V4, Self::V5];
 
     /// Returns the highest version whose number is at most `number`, or the first version.
     pub fn from_number(number: u16) -> Self {
@@ -55,7 +59,7 @@ impl FeatureVersion {
             return Ok(());
         }
         Err(format!(
-            "it has feature version {self}, and a rolling upgrade to this release needs {}. Upgrade to release 5a3ec60 \
+            "it has feature version {self}, and a rolling upgrade to this release needs {}. Upgrade to release c66a8388 \
              and run its `epochfs upgrade finish` first, or stop all nodes and mounts and start them with this release",
             Self::OLDEST_RUNNING
         ))
@@ -67,6 +71,7 @@ impl FeatureVersion {
             Self::V2 => &V2_PREFIX,
             Self::V3 => &V3_PREFIX,
             Self::V4 => &V4_PREFIX,
+            Self::V5 => &V5_PREFIX,
         }
     }
 
@@ -160,6 +165,7 @@ macro_rules! define_field_module {
 define_field_module!(since_v2, V2);
 define_field_module!(since_v3, V3);
 define_field_module!(since_v4, V4);
+define_field_module!(since_v5, V5);
 
 #[cfg(test)]
 mod tests {
@@ -173,28 +179,32 @@ mod tests {
         #[serde(with = "since_v3")]
         added_later: u32,
         #[serde(with = "since_v4")]
-        added_last: bool,
+        added_in_v4: bool,
+        #[serde(with = "since_v5")]
+        added_in_v5: bool,
         last: u32,
     }
 
     #[test]
     fn added_field_is_stored_only_from_its_version() {
         for first in [0, 1, 127, 128, 16_384] {
-            let create_row = |added: &[u32], added_later, added_last| Row {
+            let create_row = |added: &[u32], added_later, added_in_v4, added_in_v5| Row {
                 first,
                 added: added.to_vec(),
                 added_later,
-                added_last,
+                added_in_v4,
+                added_in_v5,
                 last: 9,
             };
-            let [v1_bytes, v2_bytes, v3_bytes, v4_bytes] =
-                FeatureVersion::ALL.map(|version| version.encode_stored(&create_row(&[7], 8, true)));
+            let [v1_bytes, v2_bytes, v3_bytes, v4_bytes, v5_bytes] =
+                FeatureVersion::ALL.map(|version| version.encode_stored(&create_row(&[7], 8, true, true)));
             assert_eq!(v1_bytes, postcard::to_vec(&(first, 9u32)).unwrap());
             assert_eq!(v2_bytes, postcard::to_vec(&(V2_PREFIX, first, vec![7u32], 9u32)).unwrap());
-            assert_eq!(decode_stored::<Row>(&v1_bytes).unwrap(), create_row(&[], 0, false));
-            assert_eq!(decode_stored::<Row>(&v2_bytes).unwrap(), create_row(&[7], 0, false));
-            assert_eq!(decode_stored::<Row>(&v3_bytes).unwrap(), create_row(&[7], 8, false));
-            assert_eq!(decode_stored::<Row>(&v4_bytes).unwrap(), create_row(&[7], 8, true));
+            assert_eq!(decode_stored::<Row>(&v1_bytes).unwrap(), create_row(&[], 0, false, false));
+            assert_eq!(decode_stored::<Row>(&v2_bytes).unwrap(), create_row(&[7], 0, false, false));
+            assert_eq!(decode_stored::<Row>(&v3_bytes).unwrap(), create_row(&[7], 8, false, false));
+            assert_eq!(decode_stored::<Row>(&v4_bytes).unwrap(), create_row(&[7], 8, true, false));
+            assert_eq!(decode_stored::<Row>(&v5_bytes).unwrap(), create_row(&[7], 8, true, true));
         }
     }
 

@@ -12,7 +12,7 @@ pub use checksum::{Checksums, compute_checksum, compute_checksums, split_into_bl
 pub use credential_id::CredentialId;
 pub use descriptor::{Descriptor, FragmentKey, MAX_WIDTH, MIN_WIDTH, PARITY_COUNT, Receipt};
 pub use extent::{Extent, ExtentKind, Version, VersionRange};
-pub use feature_version::{FeatureVersion, decode_stored, since_v2, since_v3, since_v4};
+pub use feature_version::{FeatureVersion, decode_stored, since_v2, since_v3, since_v4, since_v5};
 pub use identifiers::*;
 pub use payload_ranges::{MAX_RANGE_COUNT, PayloadRange, PayloadRanges};
 
