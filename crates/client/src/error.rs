@@ -107,7 +107,7 @@ fn get_metadata_errno(error: &MetadataError) -> i32 {
         MetadataError::CheckCancelled => libc::EBUSY,
         MetadataError::Deadlock => libc::EDEADLK,
         MetadataError::TooManyLocks => libc::ENOLCK,
-        MetadataError::OpenForWriting | MetadataError::FlagPinned => libc::ETXTBSY,
+        MetadataError::OpenForWriting => libc::ETXTBSY,
         MetadataError::QuotaExceeded => libc::EDQUOT,
         MetadataError::CrossesQuota => libc::EXDEV,
     }

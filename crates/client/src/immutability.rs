@@ -10,12 +10,10 @@ use crate::{Client, Error};
 
 /// A mount closes its handle after `close` has returned, so a refusal because of a writer is repeated for this time.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(3);
-/// Clearing the flag waits this long for its pins. `chattr` holds the inode lock meanwhile, which a `close` can need.
-const UNPIN_TIMEOUT: Duration = Duration::from_secs(60);
 const INITIAL_RETRY_DELAY: Duration = Duration::from_millis(2);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(200);
 
-/// Paces the attempts of a call that needs some handles of a file to be closed.
+/// Paces the attempts of a call that needs a file to have no writer.
 pub(crate) struct CloseWait {
     backoff: Backoff,
     deadline: Instant,
@@ -24,11 +22,7 @@ pub(crate) struct CloseWait {
 impl CloseWait {
     /// Call it after the first refusal.
     pub fn new() -> Self {
-        Self::with_timeout(CLOSE_TIMEOUT)
-    }
-
-    fn with_timeout(timeout: Duration) -> Self {
-        Self { backoff: Backoff::new(INITIAL_RETRY_DELAY, MAX_RETRY_DELAY), deadline: Instant::now() + timeout }
+        Self { backoff: Backoff::new(INITIAL_RETRY_DELAY, MAX_RETRY_DELAY), deadline: Instant::now() + CLOSE_TIMEOUT }
     }
 
     /// Returns false if the last refusal is final.
@@ -43,19 +37,19 @@ impl CloseWait {
 
 impl Client {
     /// Makes a regular file or a directory immutable, or mutable again. It fails with `ETXTBSY` if any client keeps the
-    /// file open for writing for 3 s, or keeps a [`crate::FlagPin`] for 60 s.
+    /// file open for writing for 3 s.
     ///
     /// The service refuses each change of an immutable inode, of its names and of its entries with `EPERM`.
     pub async fn set_immutable(&self, inode_id: InodeId, is_immutable: bool) -> Result<(), Error> {
         // A new session would wait for the eviction's fence, which needs the inode lock that `chattr` holds.
         let session = self.get_upgraded_session("the immutable flag").await?;
-        let (mut wait, timeout) = (None, if is_immutable { CLOSE_TIMEOUT } else { UNPIN_TIMEOUT });
+        let mut wait = None;
         loop {
             let (session, operation) = (session.clone(), Operation::SetImmutable { inode_id, is_immutable });
             let change = async move { session.mutate_attributes(operation).await };
             match self.get_resources().cancelled_calls.run_change(None, change).await {
-                Err(Error::Metadata(MetadataError::OpenForWriting | MetadataError::FlagPinned))
-                    if wait.get_or_insert_with(|| CloseWait::with_timeout(timeout)).wait_for_retry().await => {}
+                Err(Error::Metadata(MetadataError::OpenForWriting))
+                    if wait.get_or_insert_with(CloseWait::new).wait_for_retry().await => {}
                 result => return result.map(drop),
             }
         }

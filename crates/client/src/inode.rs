@@ -8,7 +8,6 @@ mod claims;
 mod conditional_write;
 mod extension;
 mod fetch;
-mod flag_pins;
 mod growth;
 mod invalidation;
 mod lease;
@@ -50,7 +49,6 @@ use self::buffer::WriteBuffer;
 use self::cache_scope::CacheScope;
 use self::claims::Claims;
 use self::conditional_write::StripeToken;
-pub use self::flag_pins::FlagPin;
 use self::invalidation::InvalidationState;
 use self::lease::Handle;
 use self::lease_guards::GuardSender;
@@ -87,7 +85,6 @@ pub(crate) struct Inode {
     /// Makes concurrent syncs share one announcement.
     announcement_mutex: tokio::sync::Mutex<()>,
     shared_handles: shared_handles::SharedHandles,
-    pinned_handles: flag_pins::PinnedHandles,
     locks: LockState,
     quota: quota::KnownQuota,
     /// Whether the last cached read found a coded extent, so that descriptors are worth caching.
@@ -167,7 +164,6 @@ impl Inode {
             recall_answered: Notify::new(),
             announcement_mutex: Default::default(),
             shared_handles: Default::default(),
-            pinned_handles: Default::default(),
             locks: LockState::default(),
             quota: Default::default(),
             was_last_read_coded: Arc::default(),

@@ -77,12 +77,6 @@ impl SystemCall {
         self.number == libc::SYS_ftruncate || (cfg!(target_arch = "x86_64") && matches!(self.number, 93 | 194))
     }
 
-    /// Returns whether the call is `lseek`, or can be `_llseek` or a `SEEK_END` of i386.
-    pub fn is_seek(self) -> bool {
-        let is_i386_seek = self.number == 140 || (self.number == 19 && self.arguments[2] == libc::SEEK_END as u64);
-        self.number == libc::SYS_lseek || (cfg!(target_arch = "x86_64") && is_i386_seek)
-    }
-
     /// Returns whether the call writes the pages of a pipe. The kernel makes a separate write of each filling of it.
     pub fn is_splice(self) -> bool {
         self.number == libc::SYS_splice || self.refills_pipe()

@@ -108,10 +108,10 @@ pub(crate) struct FileReference {
 
 #[derive(Serialize, Deserialize)]
 enum Instruction {
-    UpdateInodes(InodeChanges),
     Prepare(Vec<FileReference>),
     TakeOver(Box<MountSnapshot>),
     Refuse(Obstacle),
+    UpdateInodes(InodeChanges),
 }
 
 /// Returns the namespaces in which the paths, threads and users of the kernel's requests have their meaning.

@@ -197,7 +197,6 @@ mod tests {
         contents: None,
         has_writers: false,
         is_immutable: false,
-        has_immutable_flag: false,
         quota_id: None,
         acl_ids: epochfs_client::metadata::AclIds { access: None, default: None },
         allocation: epochfs_client::metadata::Allocation { start_offset: 0, end_offset: 0, unwritten_bytes: 0 },

@@ -257,8 +257,6 @@ pub enum Safeguard {
     LostWriteRecord,
     /// Requests cannot change a committed checkpoint.
     CheckpointSeal,
-    /// A file stays immutable while a handle pins its flag.
-    FlagPin,
     /// A purge first has every session report its reads.
     AccessCollection,
     /// A purge uses only a time on which the metadata members agree.

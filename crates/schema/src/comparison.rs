@@ -42,6 +42,14 @@ impl Comparison<'_> {
             }
             (_, Fields(fields)) if fields.len() == 1 => self.compare_layouts(path, released, &fields[0].1),
             (Scalar(released), Scalar(current)) if released == current => {}
+            // postcard does not encode how fields are grouped.
+            (Fields(released), Fields(current))
+                if let (released, current) =
+                    (flatten_fields(self.released, released), flatten_fields(self.current, current))
+                    && released.len() == current.len() =>
+            {
+                self.compare_items(path, &released, &current)
+            }
             _ => {
                 let (released, current) = (describe_layout(released), describe_layout(current));
                 self.differences.insert(format!("{path}: expected {released}, found {current}"));
@@ -59,6 +67,23 @@ impl Comparison<'_> {
             }
         }
     }
+}
+
+/// Replaces each struct or tuple in `fields` by its fields, whose names get its name as a prefix.
+fn flatten_fields(definitions: &Definitions, fields: &[(String, Layout)]) -> Vec<(String, Layout)> {
+    let flatten_field = |(name, layout): &(String, Layout)| match layout {
+        Layout::Type(type_name) if let layout @ Layout::Fields(_) = &definitions[type_name] => {
+            flatten_fields(definitions, &[(name.clone(), layout.clone())])
+        }
+        Layout::Fields(fields) => (flatten_fields(definitions, fields).into_iter().enumerate())
+            .map(|(index, (inner_name, layout))| match inner_name.is_empty() {
+                true => (format!("{name}.{index}"), layout),
+                false => (format!("{name}.{inner_name}"), layout),
+            })
+            .collect(),
+        _ => vec![(name.clone(), layout.clone())],
+    };
+    fields.iter().flat_map(flatten_field).collect()
 }
 
 fn describe_layout(layout: &Layout) -> String {

@@ -73,7 +73,6 @@ pub const SAFEGUARDS: &[Safeguard] = &[
     Safeguard::CheckCancellation,
     Safeguard::LostWriteRecord,
     Safeguard::CheckpointSeal,
-    Safeguard::FlagPin,
     Safeguard::AccessCollection,
     Safeguard::ClockComparison,
     Safeguard::UnreliableTimeRange,

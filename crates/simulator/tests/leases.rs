@@ -22,11 +22,6 @@ fn use_of_data_from_an_older_version_is_detected() {
 }
 
 #[test]
-fn clearing_of_a_pinned_flag_is_detected() {
-    require_failure(Safeguard::FlagPin, "flag_changes_beside_pins", "while its flag was pinned");
-}
-
-#[test]
 fn hole_search_on_an_incomplete_primary_is_detected() {
     require_failure(Safeguard::CompleteHoleSearch, "seeks_during_changes", "skipped data");
 }

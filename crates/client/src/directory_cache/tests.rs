@@ -29,7 +29,6 @@ fn build_attributes(inode_id: InodeId, file_type: FileType, size: u64) -> Attrib
         allocation: Default::default(),
         is_high_priority: false,
         is_immutable: false,
-        has_immutable_flag: false,
         quota_id: None,
     }
 }

@@ -231,7 +231,6 @@ mod tests {
             allocation: Default::default(),
             is_high_priority: false,
             is_immutable: false,
-            has_immutable_flag: false,
             quota_id: None,
         }
     }

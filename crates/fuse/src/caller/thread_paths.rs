@@ -25,13 +25,6 @@ pub fn find_task_path(thread_id: u32, file_name: &str) -> Option<PathBuf> {
     Some(format!("/proc/{procfs_id}/task/{procfs_id}/{file_name}").into())
 }
 
-/// Returns the ID that the process of `thread_id` has in `/proc`.
-pub fn find_process_id(thread_id: u32) -> Option<u32> {
-    // The thread's name can be any bytes.
-    let status = std::fs::read(find_thread_path(thread_id, "status")?).ok()?;
-    find_field(&String::from_utf8_lossy(&status), "Tgid:")?.parse().ok()
-}
-
 /// Returns an ID of the calling thread that only this module's functions accept. It works without `PIDFD_THREAD`.
 pub fn get_procfs_thread_id() -> u32 {
     let read_id = || std::fs::read_link("/proc/thread-self").ok()?.file_name()?.to_str()?.parse::<u32>().ok();

@@ -39,9 +39,6 @@ impl MountState {
         if !caller.user_id.is_some_and(has_permission) {
             return Err(Errno::EPERM);
         }
-        if !is_immutable {
-            self.check_no_own_cached_reads(inode_id, caller.thread_id).await?;
-        }
         self.client.set_immutable(inode_id, is_immutable).await.map_err(convert_error)
     }
 }

@@ -25,9 +25,9 @@ const MAX_ROUND_COUNT: usize = 5;
 
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct InodeChanges {
-    files: TableChanges<InodeId, KernelFileEntry>,
-    other_inodes: TableChanges<INodeNo, KernelInode>,
-    permissions: TableChanges<INodeNo, InodePermissions>,
+    pub files: TableChanges<InodeId, KernelFileEntry>,
+    pub other_inodes: TableChanges<INodeNo, KernelInode>,
+    pub permissions: TableChanges<INodeNo, InodePermissions>,
 }
 
 /// The tables record their changes until it is dropped.

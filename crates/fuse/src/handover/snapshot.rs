@@ -6,19 +6,21 @@
 
 use std::sync::Arc;
 
+use epochfs_client::File;
 use epochfs_client::metadata::InodeId;
-use epochfs_client::{File, FlagPin};
 use epochfs_types::{Epoch, FeatureVersion, SessionId};
-use fuser::FileHandle;
+use fuser::{FileHandle, INodeNo};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use super::inode_tables::{InodeChanges, ReceivedTables};
-use super::{FileReference, Obstacle};
+use super::{FileReference, Obstacle, TableChanges};
 use crate::caller::SystemCall;
 use crate::io_uring::IoUringSnapshot;
-use crate::kernel_file::{KernelFile, KernelFilesSnapshot};
+use crate::kernel_file::{KernelFile, KernelFileEntry, KernelFilesSnapshot};
+use crate::kernel_inodes::KernelInode;
 use crate::kernel_nodes::NodeTables;
+use crate::kernel_permissions::InodePermissions;
 use crate::mount_state::MountState;
 use crate::open_file::FileSnapshot;
 use crate::open_inode::InodeSnapshot;
@@ -33,8 +35,11 @@ pub(super) struct MountSnapshot {
     last_handle: u64,
     pub files: Vec<FileSnapshot>,
     pub open_inodes: FxHashMap<InodeId, InodeSnapshot>,
+    /// A predecessor of feature version 4 sends no earlier changes, and its whole tables here.
+    file_changes: TableChanges<InodeId, KernelFileEntry>,
     kernel_files: KernelFilesSnapshot,
-    inode_changes: InodeChanges,
+    other_inode_changes: TableChanges<INodeNo, KernelInode>,
+    permission_changes: TableChanges<INodeNo, InodePermissions>,
     nodes: NodeTables,
     generations: Vec<(InodeId, u64, bool)>,
     failed_calls: Vec<(u32, Option<SystemCall>)>,
@@ -102,6 +107,7 @@ impl MountState {
                 .entry(file.get_file().get_inode())
                 .or_insert_with(|| file.get_inode().take_snapshot(file.get_file()));
         }
+        let changes = self.list_unsent_changes()?;
         Ok(MountSnapshot {
             session_id,
             epoch: client.get_epoch(),
@@ -109,8 +115,10 @@ impl MountState {
             last_handle: files.allocate_handle().0,
             files: open_files.iter().map(|file| file.take_snapshot()).collect::<Result<_, _>>()?,
             open_inodes,
+            file_changes: changes.files,
             kernel_files: kernel_files.take_snapshot(),
-            inode_changes: self.list_unsent_changes()?,
+            other_inode_changes: changes.other_inodes,
+            permission_changes: changes.permissions,
             nodes: nodes.take_snapshot(),
             generations: generations.take_snapshot(),
             failed_calls: repeated_calls.take_snapshot()?,
@@ -119,14 +127,13 @@ impl MountState {
         })
     }
 
-    /// Fills a new state, whose gate is frozen. `files` has each handle of `snapshot`, and `pins` each pinned one.
+    /// Fills a new state, whose gate is frozen. `files` has each handle of `snapshot`.
     /// The result includes every open file.
     pub(super) fn restore_snapshot(
         self: &Arc<Self>,
         snapshot: MountSnapshot,
         mut tables: ReceivedTables,
         mut files: FxHashMap<FileHandle, File>,
-        mut pins: FxHashMap<FileHandle, FlagPin>,
     ) -> Vec<Arc<KernelFile>> {
         let MountSnapshot {
             session_id: _,
@@ -135,8 +142,10 @@ impl MountState {
             last_handle,
             files: file_snapshots,
             mut open_inodes,
+            file_changes,
             kernel_files,
-            inode_changes,
+            other_inode_changes,
+            permission_changes,
             nodes,
             generations,
             failed_calls,
@@ -144,7 +153,9 @@ impl MountState {
             has_foreign_callers,
         } = snapshot;
         self.kernel_files.restore_snapshot(kernel_files);
-        let changed_files = tables.apply_changes(self, inode_changes);
+        let changes =
+            InodeChanges { files: file_changes, other_inodes: other_inode_changes, permissions: permission_changes };
+        let changed_files = tables.apply_changes(self, changes);
         tables.install_tables(self);
         self.nodes.restore_snapshot(nodes);
         self.generations.restore_snapshot(generations);
@@ -157,7 +168,7 @@ impl MountState {
         for snapshot in file_snapshots {
             let FileReference { handle, inode_id, .. } = snapshot.reference;
             let file = files.remove(&handle).expect("the successor has opened each file");
-            let file = self.restore_file(snapshot, file, pins.remove(&handle));
+            let file = self.restore_file(snapshot, file);
             if let Some(snapshot) = open_inodes.remove(&inode_id) {
                 file.get_inode().restore_snapshot(snapshot);
             }

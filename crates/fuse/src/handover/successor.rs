@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use epochfs_client::{Client, File, FlagPin, OpenOptions};
+use epochfs_client::{Client, File, OpenOptions};
 use epochfs_types::FeatureVersion;
 use fuser::FileHandle;
 use futures::future::join_all;
@@ -135,12 +135,12 @@ impl Predecessor {
         channel.send_message(&Introduction { session_id, max_pause }).await?;
 
         let mut tables = ReceivedTables::default();
-        let (snapshot, files, pins) = receive_snapshot(&state, &mut channel, &mut tables).await?;
+        let (snapshot, files) = receive_snapshot(&state, &mut channel, &mut tables).await?;
         let (former_session_id, fence_id) = (snapshot.session_id, snapshot.fence_id);
         let watched_inodes = snapshot.open_inodes.iter().filter(|(_, inode)| inode.is_watching_size);
         let watched_inode_ids = Vec::from_iter(watched_inodes.map(|(inode_id, _)| *inode_id));
         state.gate.start_round(GateMode::Frozen);
-        let kernel_files = state.restore_snapshot(snapshot, tables, files, pins);
+        let kernel_files = state.restore_snapshot(snapshot, tables, files);
         let check_fence = || require(read_fence_id(&guard_table)? == fence_id, || "its session has expired".to_owned());
         check_fence()?;
         require(client.find_clean_session() == Some(session_id), || "the new session has ended".to_owned())?;
@@ -174,14 +174,13 @@ async fn wait_for_exit(process: OwnedFd, client: Client) {
 }
 
 type OpenFiles = FxHashMap<FileHandle, File>;
-type FlagPins = FxHashMap<FileHandle, FlagPin>;
 
-/// Follows the predecessor's instructions until it has paused, and returns its state with its files, locks and pins.
+/// Follows the predecessor's instructions until it has paused, and returns its state with its files and locks.
 async fn receive_snapshot(
     state: &Arc<MountState>,
     channel: &mut Channel,
     tables: &mut ReceivedTables,
-) -> Result<(MountSnapshot, OpenFiles, FlagPins), HandoverError> {
+) -> Result<(MountSnapshot, OpenFiles), HandoverError> {
     let (client, mut files) = (&state.client, OpenFiles::default());
     loop {
         let (references, snapshot) = match channel.receive_message().await.map_err(convert_channel_error)? {
@@ -200,20 +199,19 @@ async fn receive_snapshot(
         let work = async {
             let result = open_files(client, &mut files, references).await;
             // Before the pause, the predecessor may have closed a file since.
-            let Some(snapshot) = &snapshot else { return Ok(FlagPins::default()) };
+            let Some(snapshot) = &snapshot else { return Ok(()) };
             result?;
             client.get_storage_client().get_routing(snapshot.epoch).await;
-            copy_locks(&files, snapshot).await?;
-            copy_pins(&files, snapshot).await
+            copy_locks(&files, snapshot).await
         };
         let result = tokio::select! {
             result = work => result,
             // The predecessor sends something meanwhile only if it gives up.
             () = channel.wait_for_input() => continue,
         };
-        let pins = result?;
+        result?;
         match snapshot {
-            Some(snapshot) => return Ok((*snapshot, files, pins)),
+            Some(snapshot) => return Ok((*snapshot, files)),
             // If the predecessor has given up, its next message says why.
             None => _ = channel.send_signal(PREPARED),
         }
@@ -256,15 +254,4 @@ async fn copy_locks(files: &OpenFiles, snapshot: &MountSnapshot) -> Result<(), H
     stream::iter(Vec::from_iter(copies)).buffer_unordered(MAX_CONCURRENT_REQUEST_COUNT).try_collect::<()>().await?;
     tracing::debug!("copied the mount's locks");
     Ok(())
-}
-
-/// The predecessor keeps its own pins until its session ends, so the files have been immutable throughout.
-async fn copy_pins(files: &OpenFiles, snapshot: &MountSnapshot) -> Result<FlagPins, HandoverError> {
-    let pinned_files = snapshot.files.iter().filter(|file| file.cached_reader_id.is_some());
-    let copies = pinned_files.map(|file| file.reference).map(async |FileReference { handle, inode_id, .. }| {
-        let pin = files[&handle].pin_immutable_flag().await?;
-        let message = || format!("its open file with the inode {inode_id} has lost its immutable flag");
-        Ok((handle, pin.ok_or_else(|| HandoverError::Refused(message()))?))
-    });
-    stream::iter(Vec::from_iter(copies)).buffer_unordered(MAX_CONCURRENT_REQUEST_COUNT).try_collect().await
 }

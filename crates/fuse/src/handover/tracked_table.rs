@@ -4,9 +4,35 @@ use std::collections::hash_map::Entry;
 use std::hash::Hash;
 
 use rustc_hash::{FxHashMap, FxHashSet};
+use serde::{Deserialize, Serialize};
 
-/// Each key with its value, or with `None` if it has been removed.
-pub type TableChanges<K, V> = Vec<(K, Option<V>)>;
+/// The current values of some keys. Each key occurs once.
+#[derive(Serialize, Deserialize)]
+#[serde(bound(deserialize = "K: Deserialize<'de>, V: Deserialize<'de>"))]
+pub struct TableChanges<K, V> {
+    pub entries: Vec<(K, V)>,
+    #[serde(with = "epochfs_types::since_v5", bound(serialize = "K: Serialize"))]
+    pub removed_keys: Vec<K>,
+}
+
+impl<K, V> Default for TableChanges<K, V> {
+    fn default() -> Self {
+        Self { entries: Vec::new(), removed_keys: Vec::new() }
+    }
+}
+
+impl<K, V> FromIterator<(K, Option<V>)> for TableChanges<K, V> {
+    fn from_iter<I: IntoIterator<Item = (K, Option<V>)>>(values: I) -> Self {
+        let mut changes = Self::default();
+        for (key, value) in values {
+            match value {
+                Some(value) => changes.entries.push((key, value)),
+                None => changes.removed_keys.push(key),
+            }
+        }
+        changes
+    }
+}
 
 /// Between [`Self::set_tracking`] calls, it records the key of each mutable access.
 pub struct TrackedTable<K, V> {
@@ -69,12 +95,12 @@ impl<K: Copy + Eq + Hash, V> TrackedTable<K, V> {
     }
 
     pub fn apply_changes(&mut self, changes: TableChanges<K, V>) {
-        for (key, value) in changes {
+        for (key, value) in changes.entries {
+            self.entry(key).insert_entry(value);
+        }
+        for key in changes.removed_keys {
             self.mark_changed(key);
-            match value {
-                Some(value) => self.entries.insert(key, value),
-                None => self.entries.remove(&key),
-            };
+            self.entries.remove(&key);
         }
     }
 }
@@ -89,7 +115,7 @@ mod tests {
         #[test]
         fn copy_equals_the_table_after_its_last_changes(steps in prop::collection::vec((0..6, 0..8u8), 0..60)) {
             let [mut table, mut copy] = [(); 2].map(|()| TrackedTable::<u8, u32>::default());
-            table.apply_changes(vec![(0, Some(0)), (1, Some(0))]);
+            table.apply_changes(TableChanges::from_iter([(0, Some(0)), (1, Some(0))]));
             table.set_tracking(true);
             let mut taken_keys = Vec::new();
             for (action, key) in steps {
@@ -97,7 +123,7 @@ mod tests {
                     0 => *table.entry(key).or_default() += 1,
                     1 => table.get_mut(&key).into_iter().for_each(|value| *value += 1),
                     2 => table.values_mut().for_each(|value| *value += 1),
-                    3 => table.apply_changes(vec![(key, None)]),
+                    3 => table.apply_changes(TableChanges::from_iter([(key, None)])),
                     4 => taken_keys.extend(table.take_changed_keys()),
                     _ => copy.apply_changes(table.copy_entries(taken_keys.pop().as_slice())),
                 }

@@ -200,7 +200,7 @@ impl KernelFiles {
                 }
             }
         }
-        changes
+        TableChanges::from_iter(changes)
     }
 
     fn list_changed_entries(&self) -> TableChanges<InodeId, Entry> {
@@ -210,12 +210,13 @@ impl KernelFiles {
 
     /// Returns the files of which the successor has no current copy. They include all that are in use.
     pub fn list_changed_files(&self) -> Vec<Arc<KernelFile>> {
-        self.list_changed_entries().into_iter().filter_map(|(_, entry)| entry?.file).collect()
+        self.list_changed_entries().entries.into_iter().filter_map(|(_, entry)| entry.file).collect()
     }
 
     pub fn copy_changed_entries(&self) -> Result<TableChanges<InodeId, KernelFileEntry>, Obstacle> {
-        let entries = self.list_changed_entries().into_iter();
-        entries.map(|(inode_id, entry)| Ok((inode_id, entry.as_ref().map(Entry::take_snapshot).transpose()?))).collect()
+        let TableChanges { entries, removed_keys } = self.list_changed_entries();
+        let entries = entries.into_iter().map(|(inode_id, entry)| Ok((inode_id, entry.take_snapshot()?)));
+        Ok(TableChanges { entries: entries.collect::<Result<_, Obstacle>>()?, removed_keys })
     }
 
     pub fn install_files(&self, files: ReceivedFiles) {
@@ -238,9 +239,10 @@ impl ReceivedFiles {
             lookup_count,
             file: file.map(|snapshot| KernelFile::restore_snapshot(mount, snapshot)),
         };
-        let changes = Vec::from_iter(changes.into_iter().map(|(inode_id, entry)| (inode_id, entry.map(restore_entry))));
-        let files = changes.iter().filter_map(|(_, entry)| entry.as_ref()?.file.clone()).collect();
-        self.0.apply_changes(changes);
+        let TableChanges { entries, removed_keys } = changes;
+        let entries = Vec::from_iter(entries.into_iter().map(|(inode_id, entry)| (inode_id, restore_entry(entry))));
+        let files = entries.iter().filter_map(|(_, entry)| entry.file.clone()).collect();
+        self.0.apply_changes(TableChanges { entries, removed_keys });
         files
     }
 }

@@ -3,12 +3,11 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use epochfs_client::{File, FlagPin};
+use epochfs_client::File;
 use fuser::OpenFlags;
 use serde::{Deserialize, Serialize};
 
 use super::OpenFile;
-use crate::cached_reads::CachedReads;
 use crate::handover::{FileReference, Obstacle};
 use crate::mount_state::MountState;
 use crate::split_read::SplitBlock;
@@ -17,8 +16,6 @@ use crate::split_read::SplitBlock;
 pub struct FileSnapshot {
     pub reference: FileReference,
     open_flags: i32,
-    /// The process that has opened it, if it has cached reads.
-    pub cached_reader_id: Option<u32>,
     split_blocks: Vec<SplitBlock>,
 }
 
@@ -51,7 +48,6 @@ impl OpenFile {
     pub fn take_snapshot(&self) -> Result<FileSnapshot, Obstacle> {
         let Self {
             open_flags,
-            cached_reads,
             split_reads,
             // The reference has them.
             handle: _,
@@ -70,23 +66,18 @@ impl OpenFile {
             return Err("a long read or write call has not ended".to_owned());
         }
         let (open_flags, split_blocks) = (open_flags.load(Ordering::Relaxed), split_reads.list_split_blocks());
-        let cached_reader_id = cached_reads.get().map(|reads| reads.process_id);
-        Ok(FileSnapshot { reference: self.get_reference(), open_flags, cached_reader_id, split_blocks })
+        Ok(FileSnapshot { reference: self.get_reference(), open_flags, split_blocks })
     }
 }
 
 impl MountState {
     /// Like [`Self::register_file`], for a handle that the kernel already has.
-    pub fn restore_file(&self, snapshot: FileSnapshot, file: File, pin: Option<FlagPin>) -> Arc<OpenFile> {
-        let FileSnapshot { reference, open_flags, cached_reader_id, split_blocks } = snapshot;
-        let FileReference { handle, inode_id, is_writable } = reference;
+    pub fn restore_file(&self, snapshot: FileSnapshot, file: File) -> Arc<OpenFile> {
+        let FileSnapshot { reference: FileReference { handle, inode_id, is_writable }, open_flags, split_blocks } =
+            snapshot;
         let kernel_file = self.kernel_files.find_file(inode_id).expect("the kernel has looked up each open file");
         let file = self.files.insert_file(handle, file, is_writable, kernel_file.clone());
         file.record_open_flags(OpenFlags(open_flags));
-        if let Some(process_id) = cached_reader_id {
-            let pin = pin.expect("the successor has pinned the flag for each cached descriptor");
-            file.cached_reads.get_or_init(|| CachedReads::new(process_id, pin));
-        }
         split_blocks.into_iter().for_each(|block| file.split_reads.record_block(block));
         // The kernel file has its appender already.
         kernel_file.list_for_fence(&self.guard_table, OpenFlags(open_flags & !libc::O_APPEND), 0);

@@ -93,7 +93,6 @@ impl Leader {
                 | Operation::RemoveTree { .. }
                 | Operation::SetPolicy { .. }
                 | Operation::SetImmutable { .. }
-                | Operation::SetFlagPin { .. }
                 | Operation::SetPurgeRule { .. }
                 | Operation::PurgeFiles(_)
                 | Operation::SetQuota { .. }

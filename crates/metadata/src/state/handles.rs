@@ -149,7 +149,7 @@ impl State {
         self.open_files.get(&inode_id).and_then(|file| file.find_holder(session_id)).ok_or(MetadataError::BadHandle)
     }
 
-    pub(super) fn get_handle(
+    fn get_handle(
         &self,
         inode_id: InodeId,
         session_id: SessionId,
@@ -281,13 +281,7 @@ impl State {
             Some(holder) => (Lease::Suspended, holder.session_lease.or(Some(SessionLease::Suspended))),
             None => (Lease::Suspended, Some(file.select_initial_lease(caller.request_id, is_writer))),
         };
-        let handle = Handle {
-            id: caller.request_id,
-            is_writer,
-            lease,
-            granted_by: caller.request_id,
-            pins_immutable_flag: false,
-        };
+        let handle = Handle { id: caller.request_id, is_writer, lease, granted_by: caller.request_id };
         self.update_holder(inode_id, caller.session_id, |holder| {
             holder.handles.push(handle);
             holder.session_lease = session_lease;
@@ -390,12 +384,7 @@ impl State {
         Ok(self.build_opened(caller.session_id, inode_id, &self.get_inode(inode_id)?, handle))
     }
 
-    pub(super) fn replace_handle(
-        &mut self,
-        inode_id: InodeId,
-        session_id: SessionId,
-        new_handle: Handle,
-    ) -> StateResult<()> {
+    fn replace_handle(&mut self, inode_id: InodeId, session_id: SessionId, new_handle: Handle) -> StateResult<()> {
         self.update_holder(inode_id, session_id, |holder| {
             holder
                 .handles

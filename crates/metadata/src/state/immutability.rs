@@ -1,16 +1,14 @@
 //! Inodes that no request may change: those with the flag of `chattr +i`, and those in a committed checkpoint.
 //!
-//! Invariant: an immutable file has no handle for writing and needs no repair, so its contents do not change. It keeps
-//! its flag while a handle pins that. See `journal/design/immutable-files.md`.
+//! Invariant: an immutable file has no handle for writing and needs no repair, so its contents do not change. See
+//! `journal/design/immutable-files.md`.
 
 use epochfs_protocol::metadata::{Attributes, InodeId, MetadataError};
 use epochfs_runtime::{Safeguard, is_safeguard_enabled};
-use epochfs_types::{RequestId, SessionId};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
 use super::inode::{Body, Inode};
-use super::open_file::Handle;
 use super::{State, StateResult, require};
 
 const MAX_CACHED_DIRECTORY_COUNT: usize = 1 << 20;
@@ -107,7 +105,6 @@ impl State {
             require(is_immutable, MetadataError::NotPermitted)?;
         } else if inode.is_immutable != is_immutable {
             require(!self.is_being_written(inode_id), MetadataError::OpenForWriting)?;
-            require(!self.is_flag_pinned(inode_id), MetadataError::FlagPinned)?;
             self.cancel_enclosing_checks(inode_id, &inode)?;
             self.header.immutable_count =
                 self.header.immutable_count + u64::from(is_immutable) - u64::from(inode.is_immutable);
@@ -115,24 +112,6 @@ impl State {
             inode.mark_changed(self.now);
             self.put_inode(inode_id, &inode);
         }
-        Ok(self.build_attributes(inode_id, &inode))
-    }
-
-    fn is_flag_pinned(&self, inode_id: InodeId) -> bool {
-        let mut handles = self.open_files.get(&inode_id).into_iter().flat_map(|file| file.iter_handles());
-        handles.any(|(_, handle)| handle.pins_immutable_flag) && is_safeguard_enabled(Safeguard::FlagPin)
-    }
-
-    pub(super) fn set_flag_pin(
-        &mut self,
-        inode_id: InodeId,
-        session_id: SessionId,
-        handle_id: RequestId,
-        is_pinned: bool,
-    ) -> StateResult<Attributes> {
-        let (handle, inode) = (self.get_handle(inode_id, session_id, handle_id)?, self.get_inode(inode_id)?);
-        require(inode.is_immutable || !is_pinned, MetadataError::NotPermitted)?;
-        self.replace_handle(inode_id, session_id, Handle { pins_immutable_flag: is_pinned, ..handle })?;
         Ok(self.build_attributes(inode_id, &inode))
     }
 

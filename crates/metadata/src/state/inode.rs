@@ -230,7 +230,6 @@ impl State {
             quota_id: inode.quota_id,
             acl_ids: inode.acls.get_ids(),
             allocation: data.map(|data| data.allocation).unwrap_or_default(),
-            has_immutable_flag: inode.is_immutable,
             // After an error of the disk, false is the safe value. A sealed file has no writer.
             is_immutable: inode.is_immutable
                 || (open_file.is_none_or(|file| !file.summary.has_writer)

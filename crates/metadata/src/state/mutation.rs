@@ -196,9 +196,6 @@ impl State {
             Operation::SetImmutable { inode_id, is_immutable } => {
                 self.set_immutable(inode_id, is_immutable).map(Outcome::Attributes)
             }
-            Operation::SetFlagPin { inode_id, handle_id, is_pinned } => {
-                self.set_flag_pin(inode_id, session_id, handle_id, is_pinned).map(Outcome::Attributes)
-            }
             Operation::SetQuota { directory_id, changes, has_space } => {
                 finish(self.set_quota(directory_id, *changes, has_space))
             }

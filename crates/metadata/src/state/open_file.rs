@@ -17,9 +17,6 @@ pub struct Handle {
     pub lease: Lease,
     /// The request that set `lease`.
     pub granted_by: RequestId,
-    /// Whether the file must stay immutable, because the session's kernel serves its reads.
-    #[serde(with = "epochfs_types::since_v4")]
-    pub pins_immutable_flag: bool,
 }
 
 impl Handle {

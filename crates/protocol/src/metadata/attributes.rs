@@ -144,9 +144,6 @@ pub struct Attributes {
     /// The directory whose quota counts the inode. Cached attributes can have an earlier one.
     #[serde(with = "epochfs_types::since_v4")]
     pub quota_id: Option<InodeId>,
-    /// Whether the inode itself has the flag of `chattr +i`.
-    #[serde(with = "epochfs_types::since_v4")]
-    pub has_immutable_flag: bool,
 }
 
 impl Attributes {

@@ -146,7 +146,6 @@ impl Operation {
             | Self::PassCheckpointCheck { .. }
             | Self::CancelLock { .. }
             | Self::CopyLocks { .. }
-            | Self::SetFlagPin { .. }
             | Self::AcquireRetentionLease(_)
             | Self::ReturnRetentionLease(_)
             | Self::AcquireRemovalLease(_)

@@ -88,9 +88,6 @@ pub enum MetadataError {
     /// The file has a handle for writing, or needs a repair after one. `ETXTBSY`.
     #[error("the file is open for writing")]
     OpenForWriting,
-    /// A handle pins the immutable flag. `ETXTBSY`.
-    #[error("a client reads the immutable file through its kernel's cache")]
-    FlagPinned,
     /// The tree has changed since its check began, or has passed none for this user. `EBUSY`.
     #[error("the directory was changed after its check")]
     CheckCancelled,

@@ -308,18 +308,8 @@ pub enum Operation {
     SetImmutable {
         /// A regular file or a directory.
         inode_id: InodeId,
-        /// With `true`, the request fails with `OpenForWriting` while the file has a handle for writing. With `false`,
-        /// it fails with `FlagPinned` while a handle pins the flag.
+        /// With `true`, the request fails with `OpenForWriting` while the file has a handle for writing.
         is_immutable: bool,
-    },
-    /// Makes a handle keep its file immutable, or ends that. Returns `Attributes`. It needs feature version 4.
-    SetFlagPin {
-        /// The file.
-        inode_id: InodeId,
-        /// The handle, whose close also ends the pin.
-        handle_id: RequestId,
-        /// With `true`, the request fails with `NotPermitted` unless the file has the flag of `chattr +i`.
-        is_pinned: bool,
     },
     /// Starts the check of a tree, unless one is running. It needs feature version 4, like the next two.
     BeginCheckpointCheck(InodeId),

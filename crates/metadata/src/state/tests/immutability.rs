@@ -43,28 +43,6 @@ fn flag_is_refused_until_the_writers_and_their_repairs_have_ended() {
 }
 
 #[test]
-fn flag_stays_until_each_pin_has_ended() {
-    let mut namespace = Namespace::new(FeatureVersion::LATEST);
-    let [inode_id] = namespace.create_paths(["/file"]);
-    let handles = [(); 4].map(|()| namespace.fixture.open_in_new_session("file", Access::Read));
-    let set_pin = |namespace: &mut Namespace, handle: TestHandle, is_pinned| {
-        let operation = Operation::SetFlagPin { inode_id, handle_id: handle.opened.handle_id, is_pinned };
-        namespace.fixture.mutate(handle.session_id, operation).map(drop)
-    };
-    let [unpinned, closed, evicted, _never_pinned] = handles;
-    assert_eq!(set_pin(&mut namespace, unpinned, true), Err(MetadataError::NotPermitted));
-    namespace.set_immutable(inode_id, true).unwrap();
-    [unpinned, closed, evicted].into_iter().for_each(|handle| set_pin(&mut namespace, handle, true).unwrap());
-    set_pin(&mut namespace, unpinned, false).unwrap();
-    assert_eq!(namespace.set_immutable(inode_id, false), Err(MetadataError::FlagPinned));
-    namespace.fixture.close_file(closed, None);
-    assert_eq!(set_pin(&mut namespace, closed, true), Err(MetadataError::BadHandle));
-    assert_eq!(namespace.set_immutable(inode_id, false), Err(MetadataError::FlagPinned));
-    namespace.fixture.evict_session(evicted.session_id, Epoch(2));
-    assert_eq!(namespace.set_immutable(inode_id, false), Ok(()));
-}
-
-#[test]
 fn removal_of_a_tree_leaves_its_immutable_files() {
     let mut namespace = Namespace::new(FeatureVersion::LATEST);
     let [root_id, _, file_id, _] =
