@@ -9,20 +9,13 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from harness.access import use_identity
 from harness.cluster import find_leader, get_json, get_mount_path, run_epochfs, stop_nodes
+from harness.commands import create_quota_tree
 from harness.environment import KIB, MIB, STATE_DIRECTORY
 from harness.processes import poll_until
 from harness.users import OTHER_ID, USER_ID, run_as_user, start_shared_cluster
 
 WRITE_BYTES = 256 * KIB
 CHUNK = os.urandom(WRITE_BYTES)
-
-
-def create_tree(name, *options):
-    path = get_mount_path(0, name)
-    path.mkdir()
-    path.chmod(0o777)
-    run_epochfs("quota", "set", path, *options)
-    return path
 
 
 def write_until_refused(descriptor, expected_errno=errno.EDQUOT, syncs=False):
@@ -50,7 +43,7 @@ def expect_errno(expected_errno, function, *arguments):
 
 def test_writers_end_at_the_limit_and_keep_their_data():
     start_shared_cluster()
-    tree = create_tree("tree", "--bytes", "16MiB", "--files", 5)
+    tree = create_quota_tree("tree", "--bytes", "16MiB", "--files", 5)
     paths = [get_mount_path(index % 2, f"tree/{index}") for index in range(4)]
     with ThreadPoolExecutor() as executor:
         sizes = list(executor.map(fill_file, paths))
@@ -129,7 +122,7 @@ def test_bad_commands_change_nothing():
 def test_reserved_tree_is_writable_in_a_full_pool():
     start_shared_cluster("--capacity", "128MiB", "--stripe-size", "1MiB")
     assert poll_until(lambda: os.statvfs(get_mount_path(0, "")).f_bavail * 4096 > 64 * MIB, 60)
-    tree = create_tree("forecast", "--reserve", "32MiB")
+    tree = create_quota_tree("forecast", "--reserve", "32MiB")
     write_until_refused(os.open(get_mount_path(1, "filler"), os.O_WRONLY | os.O_CREAT), errno.ENOSPC, syncs=True)
     for index in range(4):
         (tree / str(index)).write_bytes(CHUNK * 32)

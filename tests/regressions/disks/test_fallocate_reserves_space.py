@@ -1,6 +1,5 @@
 """`fallocate` reserves space for later writes or fails, and the space is released again."""
 
-import ctypes
 import errno
 import os
 from concurrent.futures import ThreadPoolExecutor
@@ -8,23 +7,16 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from harness.cluster import get_mount_path, get_mount_point, list_names, start_cluster, start_nodes, stop_nodes
 from harness.environment import MIB
+from harness.files import KEEP_SIZE, PUNCH_HOLE, ZERO_RANGE, call_fallocate
 from harness.processes import wait_until
 
-KEEP_SIZE, PUNCH_HOLE, ZERO_RANGE = 1, 2, 16
 RESERVED_BYTES = 64 * MIB
-LIBC = ctypes.CDLL(None, use_errno=True)
 
 
 def start_small_pool():
     """The pool holds about 220 MiB."""
     start_cluster("--servers", 6, "--mounts", 3, "--groups", 32, "--capacity", "128MiB", "--stripe-size", "1MiB")
     wait_until(lambda: get_free_bytes() > 3 * RESERVED_BYTES, 60, "the pool's capacity")
-
-
-def call_fallocate(descriptor, offset, length, mode=0):
-    """`os.posix_fallocate` would write zeros after `EOPNOTSUPP`."""
-    if LIBC.fallocate(descriptor, mode, ctypes.c_int64(offset), ctypes.c_int64(length)) != 0:
-        raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
 
 
 def open_file(mount_index, name):

@@ -1,8 +1,12 @@
 """Calls on files."""
 
+import ctypes
 import errno
 import fcntl
 import os
+
+KEEP_SIZE, PUNCH_HOLE, ZERO_RANGE = 1, 2, 16
+LIBC = ctypes.CDLL(None, use_errno=True)
 
 
 def write_file(path, data, offset=0):
@@ -15,6 +19,36 @@ def write_file(path, data, offset=0):
         os.fsync(descriptor)
     finally:
         os.close(descriptor)
+
+
+def write_with_flags(path, flags, data):
+    """Opens the file for writing with `flags`, writes `data` and closes it."""
+    descriptor = os.open(path, os.O_WRONLY | flags)
+    try:
+        while data:
+            data = data[os.write(descriptor, data) :]
+    finally:
+        os.close(descriptor)
+
+
+def create_empty_files(directory, count, prefix="file"):
+    for index in range(count):
+        os.mknod(directory / f"{prefix}-{index}")
+
+
+def call_fallocate(descriptor, offset, length, mode=0):
+    """`os.posix_fallocate` would write zeros after `EOPNOTSUPP`."""
+    if LIBC.fallocate(descriptor, mode, ctypes.c_int64(offset), ctypes.c_int64(length)) != 0:
+        raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
+
+
+def get_outcome(function, *arguments):
+    """Returns "ok", or the name of the errno."""
+    try:
+        function(*arguments)
+    except OSError as error:
+        return errno.errorcode[error.errno]
+    return "ok"
 
 
 def read_file(path):

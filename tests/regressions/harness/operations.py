@@ -8,6 +8,8 @@ import time
 
 from harness.cluster import (
     empty_directories,
+    find_leader,
+    find_leader_of_complete_service,
     get_json,
     get_status,
     list_names,
@@ -22,6 +24,17 @@ from harness.cluster import (
 )
 from harness.environment import BINARY, CLUSTER_DIRECTORY, IS_CONTROL, STATE_DIRECTORY, log_message
 from harness.processes import run_program, wait_until
+
+
+def list_followers(service):
+    leader = find_leader(service)
+    return [name for name in list_names(service) if name != leader]
+
+
+def restart_member(service, name):
+    stop_nodes([name], signal.SIGTERM)
+    start_nodes([name])
+    find_leader_of_complete_service(service)
 
 
 def reset_service(role):
