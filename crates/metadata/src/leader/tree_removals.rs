@@ -8,7 +8,7 @@ use epochfs_runtime::{Safeguard, is_safeguard_enabled};
 use parking_lot::Mutex;
 
 use super::{Leader, RequestResult};
-use crate::state::{Change, State, Topic};
+use crate::state::{Change, State, Topic, add_allocated_bytes};
 
 /// Entries that one commit removes. Other changes wait while it is applied, for about 2 ms.
 const SWEEP_STEP_COUNT: u32 = 256;
@@ -87,8 +87,7 @@ impl Leader {
                 let count = *self.tree_counts.0.lock().entry(root_id).or_insert(first_count);
                 let Some(cursor) = count.cursor else { return Ok(false) };
                 let (entries, cursor) = state.scan_tree(tree.build_scan(root_id), cursor, SCAN_STEP_COUNT)?;
-                let allocated_bytes =
-                    entries.iter().fold(count.allocated_bytes, |sum, entry| sum + entry.allocated_bytes);
+                let allocated_bytes = add_allocated_bytes(count.allocated_bytes, &entries);
                 self.tree_counts.0.lock().insert(root_id, TreeCount { cursor, allocated_bytes });
                 Ok(true)
             })?;
@@ -122,8 +121,8 @@ impl Leader {
             let mut backlog = RemovalBacklog { tree_count: trees.len() as u64, ..RemovalBacklog::default() };
             for (root_id, tree) in trees {
                 let count = counts.get(root_id);
-                backlog.waiting_bytes +=
-                    count.map_or(0, |count| count.allocated_bytes.saturating_sub(tree.swept_bytes));
+                let waiting_bytes = count.map_or(0, |count| count.allocated_bytes.saturating_sub(tree.swept_bytes));
+                backlog.waiting_bytes = backlog.waiting_bytes.saturating_add(waiting_bytes);
                 backlog.is_counting |= count.is_none_or(|count| count.cursor.is_some());
             }
             Ok(backlog)

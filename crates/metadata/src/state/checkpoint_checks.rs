@@ -12,9 +12,9 @@ use epochfs_protocol::metadata::{
 use epochfs_raft::StateError;
 use epochfs_runtime::{Safeguard, is_safeguard_enabled, record_coverage};
 use epochfs_types::{FeatureVersion, SessionId};
-use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
+use super::cache::DirectoryCache;
 use super::directory::Entry;
 use super::inode::Inode;
 use super::keys::RowKind;
@@ -37,12 +37,12 @@ struct CheckpointCheck {
     result: Option<(Option<User>, CheckpointSummary)>,
 }
 
-#[derive(Default)]
+#[derive(Debug, Default)]
 pub struct CheckpointChecks {
     /// By the IDs of their roots.
     checks: BTreeMap<InodeId, CheckpointCheck>,
     /// The last save of a file in each directory. It is not stored, so no change may depend on it.
-    last_saves: FxHashMap<InodeId, (Timestamp, SessionId)>,
+    last_saves: DirectoryCache<(Timestamp, SessionId), MAX_SAVED_DIRECTORY_COUNT>,
 }
 
 /// Returns the time of the creation of `file`, or a later one if its access time has changed since.
@@ -68,12 +68,8 @@ impl State {
 
     /// Notes that `session_id` has committed writes to `file`.
     pub(super) fn record_save(&mut self, file: &Inode, session_id: SessionId) {
-        let last_saves = &mut self.checkpoint_checks.last_saves;
-        if last_saves.len() >= MAX_SAVED_DIRECTORY_COUNT {
-            last_saves.clear();
-        }
         if let Some(parent_id) = file.parents.iter_ids().next() {
-            last_saves.insert(parent_id, (self.now, session_id));
+            self.checkpoint_checks.last_saves.insert(parent_id, (self.now, session_id));
         }
     }
 
@@ -170,8 +166,7 @@ impl State {
                 page.remaining_ranges.push(EntryRange { directory_id, hashes: key.2 + 1..=*hashes.end() });
             }
             remaining_count -= buckets.len().max(1);
-            page.totals.last_save =
-                page.totals.last_save.max(self.checkpoint_checks.last_saves.get(&directory_id).copied());
+            page.totals.last_save = page.totals.last_save.max(self.checkpoint_checks.last_saves.get(directory_id));
             for Entry { name, inode_id, .. } in buckets.into_iter().flat_map(|(_, entries)| entries) {
                 let inode = self.read_inode(inode_id)?;
                 if let Some(defect) = self.find_defect(request, &directory, inode_id, &inode)? {

@@ -7,13 +7,12 @@ use std::collections::BTreeMap;
 use epochfs_protocol::metadata::{EntryName, FileCursor, InodeId, MetadataError, Protection, User};
 use epochfs_raft::StateError;
 use epochfs_runtime::{Safeguard, is_safeguard_enabled, record_coverage};
-use parking_lot::Mutex;
-use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
+use super::cache::DirectoryCache;
 use super::inode::{Body, Inode};
 use super::keys::RowKind;
-use super::tree_scan::{TreeScan, find_protection, get_directory_entry};
+use super::tree_scan::{TreeEntry, TreeScan, find_protection, get_directory_entry};
 use super::{Failure, State, StateResult, Topic, require, split_failure};
 use crate::rows::{Key, Rows};
 
@@ -26,7 +25,7 @@ pub struct DetachedTree {
     user: Option<User>,
     /// `None` if the sweep has ended, and has left such entries.
     pub cursor: Option<FileCursor>,
-    /// The sum of the `allocated_bytes` of the entries before the cursor.
+    /// The sum of the `allocated_bytes` of the entries before the cursor, modulo 2^64.
     pub swept_bytes: u64,
 }
 
@@ -37,14 +36,19 @@ impl DetachedTree {
     }
 }
 
-#[derive(Default)]
+#[derive(Debug, Default)]
 pub struct DetachedTrees {
     /// By the IDs of their roots.
     trees: BTreeMap<InodeId, DetachedTree>,
     /// Whether each directory is in one of `trees`. No rename crosses the boundary of one, so only `trees` outdates it.
-    classified_directories: Mutex<FxHashMap<InodeId, bool>>,
+    classified_directories: DirectoryCache<bool, MAX_CLASSIFIED_DIRECTORY_COUNT>,
     /// Whether a sweep is being applied.
     is_sweeping: bool,
+}
+
+/// Returns `sum` with the `allocated_bytes` of `entries`, modulo 2^64. Those of a few sparse files can exceed 64 bits.
+pub fn add_allocated_bytes(sum: u64, entries: &[TreeEntry]) -> u64 {
+    entries.iter().fold(sum, |sum, entry| sum.wrapping_add(entry.allocated_bytes))
 }
 
 fn get_tree_key(root_id: InodeId) -> Key {
@@ -79,8 +83,8 @@ impl State {
         }
         let (mut visited_ids, mut id) = (Vec::new(), directory_id);
         let is_detached = loop {
-            if let Some(is_detached) = classified_directories.lock().get(&id) {
-                break *is_detached;
+            if let Some(is_detached) = classified_directories.get(id) {
+                break is_detached;
             } else if trees.contains_key(&id) || id == InodeId::ROOT {
                 break id != InodeId::ROOT;
             }
@@ -90,13 +94,7 @@ impl State {
             };
             visited_ids.push(std::mem::replace(&mut id, parent_id));
         };
-        if !visited_ids.is_empty() {
-            let mut directories = classified_directories.lock();
-            if directories.len() >= MAX_CLASSIFIED_DIRECTORY_COUNT {
-                directories.clear();
-            }
-            directories.extend(visited_ids.into_iter().map(|id| (id, is_detached)));
-        }
+        visited_ids.into_iter().for_each(|id| classified_directories.insert(id, is_detached));
         Ok(is_detached)
     }
 
@@ -120,7 +118,7 @@ impl State {
             }
         };
         if !is_progress {
-            self.detached.classified_directories = Mutex::default();
+            self.detached.classified_directories = DirectoryCache::default();
             self.discard_tree_marks();
             self.emit_change(Topic::DetachedTrees);
         }
@@ -150,7 +148,7 @@ impl State {
         let Some(mut tree) = self.detached.trees.get(&root_id).cloned() else { return Ok(()) };
         let Some(cursor) = tree.cursor else { return Ok(()) };
         let (entries, next_cursor) = self.scan_tree(tree.build_scan(root_id), cursor, step_count as usize)?;
-        tree.swept_bytes += entries.iter().map(|entry| entry.allocated_bytes).sum::<u64>();
+        tree.swept_bytes = add_allocated_bytes(tree.swept_bytes, &entries);
         tree.cursor = next_cursor;
         self.detached.is_sweeping = true;
         let result = entries.iter().filter(|entry| entry.protection.is_none()).try_for_each(|entry| {

@@ -11,7 +11,7 @@ use epochfs_types::{FeatureVersion, RequestId, SessionId};
 use super::directory::Bucket;
 use super::holder_index::Property;
 use super::inode::Inode;
-use super::keys::RowKind;
+use super::keys::{RowKind, get_inode_key};
 use super::mutation::Caller;
 use super::open_file::{FileStatus, Handle, Holder, OpenFile, SessionLease, Summary};
 use super::{Event, Failure, State, StateResult, Topic, require};
@@ -36,9 +36,13 @@ impl State {
                 self.files_to_repair.insert(InodeId(key.1), &status);
             }
         }
-        for file in self.open_files.values_mut() {
+        let mut inode_ids = Vec::from_iter(self.open_files.keys().copied());
+        inode_ids.sort_unstable();
+        for inode_id in inode_ids {
+            let inode = self.rows.get::<Inode>(get_inode_key(inode_id))?;
+            let file = self.open_files.entry(inode_id).or_default();
             file.update_summary();
-            file.may_lack_name = true;
+            file.may_lack_name = inode.is_none_or(|inode| inode.link_count == 0);
         }
         Ok(())
     }

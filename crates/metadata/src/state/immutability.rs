@@ -5,9 +5,8 @@
 
 use epochfs_protocol::metadata::{Attributes, InodeId, MetadataError};
 use epochfs_runtime::{Safeguard, is_safeguard_enabled};
-use parking_lot::Mutex;
-use rustc_hash::FxHashMap;
 
+use super::cache::DirectoryCache;
 use super::inode::{Body, Inode};
 use super::{State, StateResult, require};
 
@@ -23,8 +22,7 @@ pub struct TreeMarks {
 }
 
 /// The marks of recently used directories. No rename outdates it: it cannot cross a seal, and it cancels a check first.
-#[derive(Default)]
-pub struct MarkCache(Mutex<FxHashMap<InodeId, TreeMarks>>);
+pub type MarkCache = DirectoryCache<TreeMarks, MAX_CACHED_DIRECTORY_COUNT>;
 
 impl State {
     /// Call it when a directory gets or loses a seal or a check, and when it is detached or attached.
@@ -42,8 +40,8 @@ impl State {
         }
         let (mut ancestors, mut marks, mut next_id) = (Vec::new(), TreeMarks::default(), Some(directory_id));
         while let Some(id) = next_id {
-            if let Some(cached_marks) = self.tree_marks.0.lock().get(&id) {
-                marks = *cached_marks;
+            if let Some(cached_marks) = self.tree_marks.get(id) {
+                marks = cached_marks;
                 break;
             }
             let Some(Inode { body: Body::Directory { parent_id, .. }, seal, .. }) = self.find_inode(id)? else { break };
@@ -53,11 +51,7 @@ impl State {
         for (id, has_seal) in ancestors.into_iter().rev() {
             marks.sealed_id = has_seal.then_some(id).or(marks.sealed_id);
             marks.checked_id = self.is_being_checked(id).then_some(id).or(marks.checked_id);
-            let mut cache = self.tree_marks.0.lock();
-            if cache.len() >= MAX_CACHED_DIRECTORY_COUNT {
-                cache.clear();
-            }
-            cache.insert(id, marks);
+            self.tree_marks.insert(id, marks);
         }
         Ok(marks)
     }

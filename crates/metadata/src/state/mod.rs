@@ -1,6 +1,7 @@
 //! The deterministic state machine. It has no clock, random source, task or socket.
 //!
 //! Every change is written to [`Rows`]. Sessions and open files are also kept in memory, and are loaded from their rows.
+//! An apply reads only rows, and memory that is a function of the rows, so a member's restarts change no result.
 //! A change validates everything before its first modification, so a refused change has no effect.
 
 mod access_times;
@@ -8,6 +9,7 @@ mod acls;
 mod allocations;
 mod attributes;
 mod backup;
+mod cache;
 mod checkpoint_checks;
 mod checkpoints;
 mod command;
@@ -54,6 +56,7 @@ use allocations::AllocationTotals;
 use backup::Restore;
 pub use backup::{BackupReader, Part};
 pub use command::*;
+pub use detached_trees::add_allocated_bytes;
 pub use directory::NameHash;
 use epochfs_protocol::metadata::{InodeId, MetadataError, Timestamp};
 use epochfs_protocol::namespace::NamespaceIdentity;

@@ -171,7 +171,7 @@ pub struct OpenFile {
     pub status: FileStatus,
     /// Derived from `index` and `status`.
     pub summary: Summary,
-    /// If false, the inode has a name, so its last close need not read it.
+    /// Whether the `link_count` of the inode is 0. Otherwise its last close need not read it.
     pub may_lack_name: bool,
 }
 

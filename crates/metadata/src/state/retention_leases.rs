@@ -15,7 +15,7 @@ use super::keys::RowKind;
 use super::{State, StateResult, require};
 use crate::rows::Key;
 
-#[derive(Default)]
+#[derive(Debug, Default)]
 pub struct Retention {
     /// Directory and session.
     leases: BTreeSet<(u64, u64)>,

@@ -105,7 +105,7 @@ fn get_account(inode: &Inode) -> Option<QuotaAccount> {
     Some(QuotaAccount { quota_id: inode.quota_id?, user_id: inode.permissions.user_id })
 }
 
-#[derive(Default)]
+#[derive(Debug, Default)]
 pub struct Quotas {
     /// By the IDs of their directories.
     quotas: BTreeMap<InodeId, Quota>,
@@ -154,7 +154,11 @@ impl Quotas {
         let mut next_id = Some(account.quota_id);
         while let Some((id, quota)) = next_id.and_then(|id| Some((id, self.quotas.get(&id)?))) {
             for user_id in [None, Some(account.user_id)] {
-                self.totals.entry((id, user_id)).or_default().add_totals(change, sign);
+                let totals = self.totals.entry((id, user_id)).or_default();
+                totals.add_totals(change, sign);
+                if *totals == Totals::default() {
+                    self.totals.remove(&(id, user_id));
+                }
             }
             next_id = quota.parent_id;
         }
@@ -172,6 +176,13 @@ impl Quotas {
         self.totals.clear();
         let usages = self.accounts.iter().map(|(account, usage)| (*account, Totals::from(*usage)));
         let changes = Vec::from_iter(usages.chain(self.credits.values().flat_map(SessionCredits::iter_totals)));
+        changes.into_iter().for_each(|(account, change)| self.add_to_scopes(account, change, 1));
+    }
+
+    /// Adds the credits that name `quota_id` to the totals of that new quota. A session can name any account.
+    fn add_earlier_credits(&mut self, quota_id: InodeId) {
+        let credits = self.credits.values().flat_map(SessionCredits::iter_totals);
+        let changes = Vec::from_iter(credits.filter(|(account, _)| account.quota_id == quota_id));
         changes.into_iter().for_each(|(account, change)| self.add_to_scopes(account, change, 1));
     }
 
@@ -320,6 +331,7 @@ impl State {
         let parent_id = quota.parent_id;
         self.put_quota(directory_id, Quota { reserved_bytes, ..quota });
         if is_new {
+            self.quotas.add_earlier_credits(directory_id);
             self.update_nested_quotas(parent_id)?;
             self.start_recount(directory_id);
         }

@@ -2,6 +2,7 @@
 
 mod allocations;
 mod checkpoints;
+mod determinism;
 mod directory_leases;
 mod formats;
 mod immutability;
@@ -13,6 +14,7 @@ mod paths;
 mod permissions;
 mod purge;
 mod quotas;
+mod random_commands;
 mod released_log;
 mod rows;
 mod schema;
