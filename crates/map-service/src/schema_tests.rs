@@ -10,7 +10,7 @@ use crate::witnesses::GetConfirmedLeader;
 
 #[test]
 fn state_and_log_of_earlier_versions_are_unchanged() {
-    for version in [FeatureVersion::V1, FeatureVersion::V2, FeatureVersion::V3] {
+    for version in [FeatureVersion::V1, FeatureVersion::V2, FeatureVersion::V3, FeatureVersion::V4] {
         Schema::new(version)
             .add_type::<MapState>("state")
             .add_type::<StateUpdate>("update")
@@ -20,8 +20,8 @@ fn state_and_log_of_earlier_versions_are_unchanged() {
 }
 
 #[test]
-fn methods_of_version_3_are_unchanged() {
-    let mut schema = Schema::new(FeatureVersion::V3);
+fn methods_of_version_4_are_unchanged() {
+    let mut schema = Schema::new(FeatureVersion::V4);
     add_methods! { schema: GetConfirmedLeader, }
-    schema.assert_compatible("fixtures/methods-3.schema");
+    schema.assert_compatible("fixtures/methods-4.schema");
 }

@@ -5,22 +5,38 @@ use epochfs_schema::{Schema, add_methods};
 use epochfs_types::FeatureVersion;
 
 #[test]
-fn methods_of_version_3_are_unchanged() {
-    let mut schema = Schema::new(FeatureVersion::V3);
+fn methods_of_version_4_are_unchanged() {
+    let mut schema = Schema::new(FeatureVersion::V4);
     {
         use epochfs_protocol::admin::*;
         add_methods! {
             schema:
-            GetStatus, GetHistory, GetMap, ChangeServers, CheckStop, SetMigration, ListDamagedGroups, ReadMapBackup,
-            RestoreMap, DiscardLostData, ListCorruptData, RaiseMapVersion, ContinueWithoutServers,
+            GetStatus, GetHistory, GetMap, ChangeServers, CheckStop, SetMaintenance, SetMigration,
+            ListDamagedGroups, ReadMapBackup, RestoreMap, DiscardLostData, ListCorruptData, RaiseMapVersion,
+            CreateCluster, ContinueWithoutServers,
+        }
+    }
+    {
+        use epochfs_protocol::allocation::*;
+        add_methods! {
+            schema:
+            WithholdSpace, ListStoredRanges, FindAllocations,
+        }
+    }
+    {
+        use epochfs_protocol::claims::*;
+        add_methods! {
+            schema:
+            OpenClaimTable, RequestClaim, GetGrantors, RecallClaims, CheckOnlyWriters,
         }
     }
     {
         use epochfs_protocol::coding::*;
         add_methods! {
             schema:
-            PutFragment, ReadFragment, ListDescriptors, CheckFragments, SubmitInventory, RequestInventory,
-            FetchFragment, HasDescriptor, ReportCodedGroups, SetCoding, ListDamagedCodedGroups,
+            PutFragment, ReadFragment, ListDescriptors, CheckFragments, VerifyFragments, SubmitInventory,
+            RequestInventory, FetchFragment, HasDescriptor, AdmitConversion, AdmitFragment, StoreFragment,
+            ReportCodedGroups, SetCoding, ListDamagedCodedGroups,
         }
     }
     {
@@ -28,6 +44,13 @@ fn methods_of_version_3_are_unchanged() {
         add_methods! {
             schema:
             WatchCredentials, RecordCredential, RevokeCredential,
+        }
+    }
+    {
+        use epochfs_protocol::disks::*;
+        add_methods! {
+            schema:
+            ListDisks, ChangeDisk,
         }
     }
     {
@@ -42,7 +65,7 @@ fn methods_of_version_3_are_unchanged() {
         add_methods! {
             schema:
             RegisterServer, WatchMap, Heartbeat, ActivateProposals, ReportComplete, GetRevision, EndSessions,
-            GetCapacity, ReportCorruptTail, ReportUnrepairableData, GetUnrepairableData,
+            GetCapacity, ReportCorruptTail, ReportUnrepairableData, GetUnrepairableData, ReportRefusedGroups,
         }
     }
     {
@@ -56,15 +79,18 @@ fn methods_of_version_3_are_unchanged() {
         use epochfs_protocol::metadata::*;
         add_methods! {
             schema:
-            OpenSession, PollSession, CloseSession, ReportSize, ClaimRanges, Mutate, MutateBefore, Lookup,
-            ResolvePath, GetAttributes, ReadDirectory, ReadLink, GetExtendedAttribute, ListExtendedAttributes,
-            GetStatistics, LookupPath, FindConflictingLock, WaitForLock, GetAppendStatus, WaitForUnlocks,
-            ReportLinks, GetConnectivity, LookupPromptly, ListClients, EvictClient, ListFiles, ReadBackup,
-            RestoreBackup, ReleaseUnreferencedData, AdjustRestoredFiles, PrepareDataLoss, WriteRestoreReport,
-            ReadRestoreReport, RestoreEmptyNamespace, CheckNamespace, RaiseMetadataVersion, AnnounceChanges,
-            WatchFile, ConfirmInvalidation, AnnounceLateGrowth, WithLeases<Lookup>, WithLeases<LookupPromptly>,
+            OpenSession, PollSession, CloseSession, ReportSize, ClaimRanges, CheckFollowers, Mutate, MutateBefore,
+            MutateBatch, WithLeases<LookupBatch>, RecordAccesses, Lookup, ResolvePath, GetAttributes, ReadDirectory,
+            ReadLink, GetExtendedAttribute, ListExtendedAttributes, GetStatistics, LookupPath, GetAcls,
+            FindConflictingLock, WaitForLock, GetAppendStatus, WaitForUnlocks, ReportLinks, GetConnectivity,
+            LookupPromptly, CheckLinks, ListClients, EvictClient, ListFiles, ReadBackup, RestoreBackup,
+            ReleaseUnreferencedData, AdjustRestoredFiles, PrepareDataLoss, WriteRestoreReport, ReadRestoreReport,
+            RestoreEmptyNamespace, CheckNamespace, RaiseMetadataVersion, AnnounceChanges, WatchFile,
+            ConfirmInvalidation, AnnounceLateGrowth, WithLeases<Lookup>, WithLeases<LookupPromptly>,
             WithLeases<LookupPath>, WithLeases<GetAttributes>, WithLeases<ReadDirectory>, ConfirmRecalls,
-            GetRoutingSources,
+            CheckTreeRemoval, RecallDetachedTrees, GetRemovalBacklog, GetPolicy, IsImmutable, GetRedundancies,
+            GetCheckpoint, ScanCheckpoint, DescribeWriter, ReportWaits, ListCheckpoints, GetRoutingSources,
+            GetPurgePolicy, CollectAccesses, ListUnusedFiles, ReadPurgeLog, GetQuota, ListQuotas,
         }
     }
     {
@@ -72,7 +98,7 @@ fn methods_of_version_3_are_unchanged() {
         add_methods! {
             schema:
             GetNamespaceRecord, RegisterNamespace, FenceNamespace, RecordNamespacePosition, AbandonNamespace,
-            GetServerNamespaceRecord,
+            GetServerNamespaceRecord, RecordNamespaceQuorums, GetNamespaceQuorums,
         }
     }
     {
@@ -112,15 +138,22 @@ fn methods_of_version_3_are_unchanged() {
         }
     }
     {
+        use epochfs_protocol::skipped_members::*;
+        add_methods! {
+            schema:
+            ListAbandonedFiles, ReportSkippedCopies,
+        }
+    }
+    {
         use epochfs_protocol::storage::*;
         add_methods! {
             schema:
             Write, Read, GetRouting, Truncate, GetEndOffset, VerifyGroups, LockRange, UnlockRange, FindStoredFiles,
-            GetEndOffsets, SurveyGroups,
+            GetEndOffsets, SurveyGroups, FindNextExtent,
         }
     }
     add_methods! { schema: epochfs_protocol::peer_relay::PeerRelayed<epochfs_protocol::peer::Ping>, }
-    schema.assert_compatible("fixtures/methods-3.schema");
+    schema.assert_compatible("fixtures/methods-4.schema");
 }
 
 #[test]

@@ -11,15 +11,15 @@ use crate::peer::messages::*;
 use crate::types::{Entry, StoredMembership, TypeConfig, Vote};
 
 #[test]
-fn methods_of_version_3_are_unchanged() {
-    let mut schema = Schema::new(FeatureVersion::V3);
+fn methods_of_version_4_are_unchanged() {
+    let mut schema = Schema::new(FeatureVersion::V4);
     add_methods! {
         schema:
         Describe, Addressed<AppendEntriesRequest<TypeConfig>>, Addressed<RequestVote>, Addressed<SendChunk>,
         Addressed<InstallSnapshot>, Addressed<TransferLeaderRequest<TypeConfig>>, FenceMembers,
         Addressed<ConfirmVote>, Incarnations, ReportFull,
     }
-    schema.assert_compatible("fixtures/methods-3.schema");
+    schema.assert_compatible("fixtures/methods-4.schema");
 }
 
 #[test]

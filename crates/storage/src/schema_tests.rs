@@ -19,7 +19,7 @@ fn records_in_the_store_are_unchanged() {
 
 #[test]
 fn map_files_of_earlier_versions_are_unchanged() {
-    for version in [FeatureVersion::V1, FeatureVersion::V2, FeatureVersion::V3] {
+    for version in [FeatureVersion::V1, FeatureVersion::V2, FeatureVersion::V3, FeatureVersion::V4] {
         Schema::new(version).add_type::<MapDelta>("map").assert_compatible(format!("fixtures/map-{version}.schema"));
     }
 }

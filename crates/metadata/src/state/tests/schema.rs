@@ -14,7 +14,7 @@ use crate::witness_probe::ProbeMapService;
 
 #[test]
 fn rows_log_and_backups_of_earlier_versions_are_unchanged() {
-    for version in [FeatureVersion::V1, FeatureVersion::V2, FeatureVersion::V3] {
+    for version in [FeatureVersion::V1, FeatureVersion::V2, FeatureVersion::V3, FeatureVersion::V4] {
         Schema::new(version)
             .add_type::<Command>("log entry")
             .add_type::<Part>("backup part")
@@ -33,8 +33,8 @@ fn rows_log_and_backups_of_earlier_versions_are_unchanged() {
 }
 
 #[test]
-fn methods_of_version_3_are_unchanged() {
-    let mut schema = Schema::new(FeatureVersion::V3);
+fn methods_of_version_4_are_unchanged() {
+    let mut schema = Schema::new(FeatureVersion::V4);
     add_methods! { schema: ProbeMapService, }
-    schema.assert_compatible("fixtures/methods-3.schema");
+    schema.assert_compatible("fixtures/methods-4.schema");
 }
