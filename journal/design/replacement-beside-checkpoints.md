@@ -106,7 +106,9 @@ covers a late put. The holder now returns a receipt with the put's epoch, and th
 holder that is leaving, or from its poll after 250 ms. A receipt with the holder's epoch would also save the renewals in reconfigured groups, but a
 commit could then be older than its receipts, which the model does not cover.
 
-The refusals had also been the trigger of the scenario that detects a second encoding under one request ID. It now resets connections too.
+The refusals had also been the trigger of the scenario that detects a second encoding under one request ID. It then reset connections too.
+
+This change was [reverted](../bugs/new-write-converted-by-old-request.md); the figures below include it.
 
 ## The result
 

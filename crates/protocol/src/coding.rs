@@ -36,9 +36,9 @@ crate::define_methods! {
 
 /// Stores the payload on its holder, and returns a receipt once it is synced.
 ///
-/// Without a payload, it *renews* the receipt, or is refused with [`Refusal::FragmentMissing`]. An active holder accepts
-/// an old epoch while coding is on. One of feature version 3 stores the payload and refuses the put, so the retry should
-/// be a renewal. No refusal, except [`Refusal::Evicted`], may fail the write.
+/// Without a payload, it *renews* the receipt, or is refused with [`Refusal::FragmentMissing`]. An active holder stores
+/// the payload of a put with an old epoch before it refuses it, so the retry should be a renewal. No refusal, except
+/// [`Refusal::Evicted`], may fail the write.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PutFragment {
     /// Must name the session of `key`.

@@ -180,7 +180,7 @@ fn missing_fallback_request_id_is_detected() {
 
 #[test]
 fn missing_single_encoding_is_detected() {
-    require_failure(Safeguard::SingleEncoding, "width_changes_during_writes", "lost data");
+    require_failure(Safeguard::SingleEncoding, "width_changes_during_writes", "unequal copies");
 }
 
 #[test]

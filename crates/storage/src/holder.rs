@@ -88,17 +88,21 @@ impl Holder {
             return Err(Refusal::Invalid(format!("session {:?} cannot put {key:?}", fence.session_id)));
         }
         let _client_write = self.node.pacer.start_client_write(payload.len() as u64);
-        match self.node.admit_request(&fence).await {
-            // The receipt keeps the put's epoch, and the primary decides whether that is too old for its group. A refusal
-            // would make every epoch cost a round trip for each put in flight.
-            Err(Refusal::StaleEpoch { .. })
-                if fence.server_id == self.node.identity.server_id
-                    && self.is_active()
-                    && self.node.follower.get_view().coding.is_enabled =>
+        if let Err(refusal) = self.node.admit_request(&fence).await {
+            // Every epoch refuses all that clients have in their socket buffers. Most of it is then only renewed.
+            if matches!(refusal, Refusal::StaleEpoch { .. })
+                && !payload.is_empty()
+                && fence.server_id == self.node.identity.server_id
+                && self.is_active()
+                && self.node.follower.get_view().coding.is_enabled
+                && self
+                    .store_fragment(key, checksums, (payload, is_high_priority), Space::has_fragment_space)
+                    .await
+                    .is_ok()
             {
-                record_coverage("put: old epoch accepted");
+                record_coverage("put: payload retained");
             }
-            result => result?,
+            return Err(refusal);
         }
         if !payload.is_empty() {
             let start_time = Instant::now();

@@ -10,7 +10,8 @@ impl State {
         require_condition(self.finished_write_count < self.writes.len())?;
         let epoch = self.get_epoch().checked_sub(map_age)?;
         let holder = &mut self.holders[holder_index];
-        (holder.epoch, holder.put_count) = (holder.epoch.max(epoch), holder.put_count + 1);
+        require_condition(epoch >= holder.epoch)?;
+        (holder.epoch, holder.put_count) = (epoch, holder.put_count + 1);
         let is_synced = self.rules.contains(Rule::SyncBeforeReceipt);
         let new_fragment = Fragment { encoding: self.attempts.encoding, put_number: 0, is_synced, is_corrupt: false };
         let fragment = holder.fragments.entry((self.finished_write_count, index)).or_insert(new_fragment);

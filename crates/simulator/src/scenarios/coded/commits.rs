@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use epochfs_map::Member;
 use epochfs_protocol::coding::{InventoryEntry, SetCoding, SubmitInventory};
+use epochfs_protocol::storage::Refusal;
 use tokio::time::sleep;
 
 use super::scripted_write::{ScriptedWrite, call_server};
@@ -29,26 +30,19 @@ pub async fn commit_of_released_fragments(injector: Arc<Injector>) {
     require_refusal(&write).await;
 }
 
-/// Puts arrive after an epoch that leaves their group unchanged, and again after a new configuration.
+/// Puts arrive with the epoch from before a request to convert all coded data. That request must not cover their write.
 pub async fn put_with_an_old_epoch(injector: Arc<Injector>) {
     let (cluster, mut write) = (&injector.cluster, ScriptedWrite::create(&injector.cluster).await);
-    let (old_epoch, replaces_primary) = (cluster.fetch_map().await.epoch, cluster.world.draw_bool(0.5));
-    if replaces_primary {
-        injector.power_off_nodes(&[get_primary(cluster).await], Duration::ZERO).await;
-    } else {
-        let replicate_after = Some(Duration::from_secs(3600));
-        injector.operator.set_coding(SetCoding { replicate_after, ..SetCoding::default() }).await;
-    }
+    let old_epoch = cluster.fetch_map().await.epoch;
+    injector.operator.set_coding(SetCoding { should_convert: true, ..SetCoding::default() }).await;
     sleep(REACTION_TIME).await;
     for index in 0..write.holders.len() {
-        let result = write.send_put_with_epoch(index, true, old_epoch).await;
-        assert!(result.is_ok(), "refused put: an active holder has answered {result:?}");
+        let result = write.call_holder(index, true, old_epoch).await;
+        assert!(matches!(result, Err(Refusal::StaleEpoch { .. })), "stale put: a holder has answered {result:?}");
     }
-    if replaces_primary {
-        require_refusal(&write).await;
-        write.put_fragments().await;
-    }
+    write.put_fragments().await;
     write.commit_descriptor().await.expect("the receipts are as new as the configuration");
+    assert!(!cluster.fetch_map().await.coding.is_conversion_requested(&write.descriptor));
     write.check_contents().await;
 }
 

@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use epochfs_protocol::admin::SetMigration;
+use epochfs_protocol::storage::Refusal;
 use epochfs_types::{MIN_WIDTH, REPLICA_COUNT};
 use futures::future::{join_all, select};
 use tokio::time::{sleep, timeout};
@@ -134,7 +135,8 @@ pub async fn urgent_conversion_at_a_busy_holder(injector: Arc<Injector>) {
     };
     let repeat_put = async |_| {
         loop {
-            write.call_holder(0, true, cluster.fetch_map().await.epoch).await.expect("the holder has space");
+            let result = write.call_holder(0, true, cluster.fetch_map().await.epoch).await;
+            assert!(matches!(result, Ok(_) | Err(Refusal::StaleEpoch { .. })), "the holder has answered {result:?}");
             sleep(POLL_INTERVAL).await;
         }
     };

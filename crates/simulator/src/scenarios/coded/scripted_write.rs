@@ -121,15 +121,11 @@ impl ScriptedWrite {
     async fn send_put(&mut self, index: usize, has_payload: bool) -> Result<(), Refusal> {
         loop {
             let epoch = self.cluster.fetch_map().await.epoch;
-            match self.send_put_with_epoch(index, has_payload, epoch).await {
+            match self.call_holder(index, has_payload, epoch).await {
                 Err(Refusal::StaleEpoch { .. }) => {}
-                result => return result,
+                result => return result.map(|receipt| self.descriptor.receipts[index] = receipt),
             }
         }
-    }
-
-    pub async fn send_put_with_epoch(&mut self, index: usize, has_payload: bool, epoch: Epoch) -> Result<(), Refusal> {
-        self.call_holder(index, has_payload, epoch).await.map(|receipt| self.descriptor.receipts[index] = receipt)
     }
 
     /// Sends a put for the fragment with `index`, and leaves the descriptor unchanged.

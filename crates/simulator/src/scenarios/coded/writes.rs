@@ -130,9 +130,7 @@ pub async fn fallback_after_a_lost_reply(injector: Arc<Injector>) {
     check_range(cluster, PATH, 0, &data).await;
 }
 
-/// The width falls during each write, beside further epochs and resets that turn puts into renewals.
-///
-/// `verify` then checks every fragment.
+/// The width falls during each write, and further epochs refuse its puts. `verify` then checks every fragment.
 pub async fn width_changes_during_writes(injector: Arc<Injector>) {
     let (cluster, operator) = (&injector.cluster, &injector.operator);
     // The fragments of this write keep each drain from finishing.
@@ -150,16 +148,7 @@ pub async fn width_changes_during_writes(injector: Arc<Injector>) {
                     operator.set_coding(SetCoding { replicate_after, ..SetCoding::default() }).await;
                 }
             };
-            let drain_and_reset = async {
-                start_drain(&injector, &node).await;
-                sleep(cluster.world.draw_duration(20)).await;
-                let network = &cluster.world.network;
-                for client in cluster.list_nodes(&[NodeKind::Client]) {
-                    let connection_ids = network.list_connections(&client.machine.name);
-                    connection_ids.into_iter().for_each(|id| network.reset_connection(id));
-                }
-            };
-            join(drain_and_reset, start_epochs).await;
+            join(start_drain(&injector, &node), start_epochs).await;
         };
         join(save_range(cluster, PATH, offset, &data), change_width).await;
         operator.cancel_drain().await;
