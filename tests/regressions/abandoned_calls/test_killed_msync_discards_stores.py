@@ -11,7 +11,7 @@ import time
 from harness.cluster import get_mount_path, get_pid, list_names, signal_nodes, start_cluster
 from harness.environment import IS_CONTROL, MIB
 from harness.files import write_file
-from harness.processes import start_process
+from harness.processes import signal_processes, start_process
 
 
 def test_killed_msync_discards_stores():
@@ -24,8 +24,7 @@ def test_killed_msync_discards_stores():
     mapping = mmap.mmap(descriptors[0], MIB)
     server_pids = [get_pid(name) for name in server_names]
     mapping[:] = expected_data
-    for pid in server_pids:
-        os.kill(pid, signal.SIGSTOP)
+    signal_processes(signal.SIGSTOP, server_pids)
     caller_pid = start_process(mapping.flush)
     time.sleep(0.3)
     if not IS_CONTROL:

@@ -11,7 +11,7 @@ import time
 import pytest
 from harness.cluster import get_mount_point, get_pid, start_cluster
 from harness.environment import IS_CONTROL
-from harness.processes import Worker
+from harness.processes import Worker, signal_processes
 
 THREAD_COUNT = 500 if IS_CONTROL else 520
 PAUSE_SECONDS = 30
@@ -33,7 +33,7 @@ def test_blocked_opens(file_count):
         reading_job.evaluate_expression(f"os.open('{reader}/{name}', os.O_RDONLY)")
     time.sleep(1)
     mount_pid = get_pid("mount-0")
-    os.kill(mount_pid, signal.SIGSTOP)
+    signal_processes(signal.SIGSTOP, [mount_pid])
     threading.Timer(PAUSE_SECONDS, os.kill, (mount_pid, signal.SIGCONT)).start()
 
     def open_restart_file(index):

@@ -11,6 +11,7 @@ import time
 
 from harness.cluster import find_leader_of_complete_service, get_mount_point, get_pid, start_cluster
 from harness.environment import IS_CONTROL
+from harness.processes import signal_processes
 
 HEAP_BYTES = 64 * 1024 * 1024
 PAUSE_SECONDS = 1.2
@@ -36,7 +37,7 @@ def test_core_dump_is_aborted():
     )
     job.stdout.readline()
     if not IS_CONTROL:
-        os.kill(leader_pid, signal.SIGSTOP)
+        signal_processes(signal.SIGSTOP, [leader_pid])
     os.write(job.stdin.fileno(), b"\n")
     time.sleep(PAUSE_SECONDS)
     os.kill(leader_pid, signal.SIGCONT)

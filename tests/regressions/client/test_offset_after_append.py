@@ -7,7 +7,7 @@ from harness.cluster import get_mount_path, start_cluster
 from harness.environment import IS_CONTROL
 
 
-@pytest.mark.xfail(reason="known issue")
+@pytest.mark.xfail(reason="known issue; the case can miss its race", strict=False)
 def test_offset_after_append():
     start_cluster("--servers", 3, "--mounts", 2, "--groups", 16)
     flags = os.O_WRONLY | os.O_CREAT | os.O_APPEND

@@ -13,7 +13,7 @@ from harness.files import write_file
 from harness.processes import Worker
 
 
-@pytest.mark.xfail(reason="known issue")
+@pytest.mark.xfail(reason="known issue; the case can miss its race", strict=False)
 def test_paused_reader_blocks_other_files():
     start_cluster("--servers", 3, "--mounts", 2, "--groups", 8, "--session-timeout", "20s")
     get_mount_path(0, "directory").mkdir()

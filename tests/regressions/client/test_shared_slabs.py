@@ -23,7 +23,7 @@ from harness.cluster import (
 from harness.environment import KIB
 from harness.files import read_file
 from harness.metrics import count_metadata_requests, sum_metric
-from harness.processes import Worker, is_stopped, poll_until, wait_until
+from harness.processes import Worker, poll_until, signal_processes, wait_until
 
 
 @pytest.mark.parametrize("placement", ["consecutive", "round-robin"])
@@ -120,9 +120,7 @@ def test_write_that_waits_for_the_inode_lock_is_claimed_ahead():
     for thread, offset in zip(threads, [1000, 3000, 9000], strict=True):
         assert thread.submit(os.pwrite, descriptor, b"1", offset).result() == 1
     # A command would close its copy of `descriptor`, which saves the writes and waits for the holders.
-    for pid in first_holder_pid, second_holder_pid:
-        os.kill(pid, signal.SIGSTOP)
-        wait_until(lambda pid=pid: is_stopped(pid), 60, "a stopped mount")
+    signal_processes(signal.SIGSTOP, [first_holder_pid, second_holder_pid])
 
     def count_claims():
         return sum_metric("storage", "epochfs_storage_claim_requests_total")

@@ -19,7 +19,7 @@ from harness.cluster import list_names, spawned_processes, start_cluster, start_
 from harness.environment import IS_CONTROL, KIB, STATE_DIRECTORY
 from harness.files import read_file, write_file
 from harness.operations import mount_with_options
-from harness.processes import start_forked_call, start_process, wait_for_forked_call, wait_until
+from harness.processes import signal_processes, start_forked_call, start_process, wait_for_forked_call, wait_until
 
 BLOCK_BYTES, CALL_COUNT = 64 * KIB, 40
 
@@ -167,7 +167,7 @@ def test_stalled_call_shows_only_whole_blocks(page_count):
     buffer.madvise(mmap.MADV_RANDOM)
     assert buffer[: request_bytes + BLOCK_BYTES].count(b"s") == request_bytes + BLOCK_BYTES
     source_pid = spawned_processes["source-mount"].pid
-    os.kill(source_pid, signal.SIGCONT if IS_CONTROL else signal.SIGSTOP)
+    signal_processes(signal.SIGCONT if IS_CONTROL else signal.SIGSTOP, [source_pid])
 
     def write_buffer():
         assert os.pwrite(writer, buffer, 30_000) == length

@@ -6,7 +6,7 @@ import signal
 from pathlib import Path
 
 import pytest
-from harness.cluster import get_mount_point, get_pid, list_names, start_cluster
+from harness.cluster import get_mount_point, get_pid, list_names, start_cluster, start_nodes, stop_nodes
 from harness.environment import BINARY, CLUSTER_DIRECTORY, IS_CONTROL, KIB, SetupError, log_message
 from harness.files import read_file, write_file
 from harness.processes import Worker, call_with_timeout, is_running, run_program, wait_until
@@ -78,9 +78,15 @@ def test_syncfs_does_not_save(has_loop_device):
     pid = get_pid(mount_name)
     descriptor = worker.evaluate_expression(f"os.open({paths[0]!r}, os.O_WRONLY)")
     function = "__import__('ctypes').CDLL(None)." + ("fsync" if IS_CONTROL else "syncfs")
+    # A running server would get the write if the kill came a second late.
+    stopped_names = [] if has_loop_device or IS_CONTROL else list_names("storage")
+    stop_nodes(stopped_names)
     result = worker.evaluate_expression(
         f"os.write({descriptor}, b'b' * 65536), {function}({descriptor}), os.kill({pid}, 9)"
     )
+    if stopped_names:
+        wait_until(lambda: not is_running(pid), 60, "the exit of the mount")
+        start_nodes(stopped_names)
     log_message("results of the write, the sync and the kill:", result)
     if result[0] != len(new_data):
         raise SetupError(f"the write returned {result}")

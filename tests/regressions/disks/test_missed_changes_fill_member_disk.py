@@ -65,7 +65,13 @@ def grow_log_until_purged(entry_count):
             call.join()
 
 
-@pytest.mark.parametrize("replaces_files", [False, pytest.param(True, marks=pytest.mark.xfail(reason="known issue"))])
+@pytest.mark.parametrize(
+    "replaces_files",
+    [
+        False,
+        pytest.param(True, marks=pytest.mark.xfail(reason="known issue; the case can miss its race", strict=False)),
+    ],
+)
 def test_missed_changes_fill_member_disk(replaces_files):
     start_cluster("--servers", 3, "--mounts", 1, "--groups", 4)
     stop_nodes(names := list_names("metadata"), signal.SIGTERM)

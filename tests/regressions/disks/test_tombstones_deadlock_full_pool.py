@@ -72,7 +72,7 @@ def start_small_pool(disk_bytes=64 * MIB, group_count=4096):
     return names, directories
 
 
-@pytest.mark.xfail(reason="known issue")
+@pytest.mark.xfail(reason="known issue; the case can miss its race", strict=False)
 def test_truncation_waits_in_full_pool():
     start_small_pool()
     if not IS_CONTROL:

@@ -16,6 +16,7 @@ import time
 
 from harness.cluster import get_mount_path, get_pid, start_cluster
 from harness.environment import IS_CONTROL
+from harness.processes import signal_processes
 
 
 def store_and_save(descriptor, mapping):
@@ -41,7 +42,7 @@ def test_evicted_mapping_still_writes():
         os.fsync(old_descriptor)
         fcntl.flock(old_descriptor, fcntl.LOCK_EX)
         old_mapping = mmap.mmap(old_descriptor, 8192)
-        os.kill(mount_pid := get_pid(f"mount-{mount_index}"), signal.SIGSTOP)
+        signal_processes(signal.SIGSTOP, [mount_pid := get_pid(f"mount-{mount_index}")])
         lock_holder = os.open(get_mount_path(0, name), os.O_RDWR)
         fcntl.flock(lock_holder, fcntl.LOCK_EX)
         os.write(lock_holder, b"y" * 8192)

@@ -3,7 +3,6 @@
 CONTROL=1 leaves the page guard running.
 """
 
-import os
 import signal
 from pathlib import Path
 
@@ -11,7 +10,7 @@ import pytest
 from harness.cluster import get_mount_path, get_pid, start_cluster
 from harness.environment import IS_CONTROL, KIB, SetupError
 from harness.files import write_file
-from harness.processes import Worker
+from harness.processes import Worker, signal_processes
 
 
 def list_process_tree(pid):
@@ -30,8 +29,9 @@ def test_frozen_machine_maps_old_pages():
     descriptor = worker.evaluate_expression(f"os.open('{get_mount_path(1, 'file')}', os.O_RDONLY)")
     if worker.evaluate_expression(f"(mapping := __import__('mmap').mmap({descriptor}, 0, prot=1))[:4]") != b"aaaa":
         raise SetupError("the first read of the mapping failed")
-    for pid in [worker.process.pid, *([mount_pid] if IS_CONTROL else list_process_tree(mount_pid))]:
-        os.kill(pid, signal.SIGSTOP)
+    signal_processes(
+        signal.SIGSTOP, [worker.process.pid, *([mount_pid] if IS_CONTROL else list_process_tree(mount_pid))]
+    )
     write_file(get_mount_path(0, "file"), b"b" * 64 * KIB)
     worker.process.send_signal(signal.SIGCONT)
     assert worker.evaluate_expression("mapping[:4]", 5) != b"aaaa", "a read after the save returns the old data"

@@ -11,7 +11,7 @@ import signal
 import subprocess
 
 from harness.environment import BINARY, CLUSTER_DIRECTORY, log_message
-from harness.processes import is_running, is_stopped, run_program, wait_until
+from harness.processes import is_running, run_program, signal_processes, wait_until
 
 # The nodes that `spawn_node` has started, by name. `epochfs local` does not know them.
 spawned_processes = {}
@@ -114,11 +114,7 @@ def get_pid(name):
 
 def signal_nodes(signal_number, names):
     """With SIGSTOP, it waits until the nodes have stopped."""
-    pids = list(filter(None, map(get_pid, names)))
-    for pid in pids:
-        os.kill(pid, signal_number)
-    if signal_number == signal.SIGSTOP:
-        wait_until(lambda: all(map(is_stopped, filter(is_running, pids))), 60, f"the stop of {names}", interval=0.001)
+    signal_processes(signal_number, list(filter(None, map(get_pid, names))))
 
 
 def stop_nodes(names, signal_number=signal.SIGKILL):

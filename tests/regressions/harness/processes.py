@@ -5,6 +5,7 @@ import contextlib
 import errno
 import multiprocessing
 import os
+import signal
 import subprocess
 import sys
 import tempfile
@@ -78,6 +79,14 @@ def is_stopped(pid):
     with contextlib.suppress(OSError):
         states = {path.read_text().rsplit(")", 1)[1].split()[0] for path in Path(f"/proc/{pid}/task").glob("*/stat")}
     return "T" in states and "R" not in states
+
+
+def signal_processes(signal_number, pids):
+    """With SIGSTOP, it waits until the processes have stopped. Their other threads run until one has got the signal."""
+    for pid in pids:
+        os.kill(pid, signal_number)
+    if signal_number == signal.SIGSTOP:
+        wait_until(lambda: all(map(is_stopped, filter(is_running, pids))), 60, f"the stop of {pids}", interval=0.001)
 
 
 class Call(threading.Thread):

@@ -11,7 +11,7 @@ import pytest
 from harness.cluster import get_mount_point, signal_nodes, spawned_processes, start_cluster
 from harness.environment import IS_CONTROL, log_message
 from harness.operations import mount_outside_pid_namespace
-from harness.processes import Call
+from harness.processes import Call, signal_processes
 
 RECORD_BYTES = 4096
 libc = ctypes.CDLL(None, use_errno=True)
@@ -35,7 +35,7 @@ def test_disjoint_write_survives_pause(is_delayed):
         os.open(f"{mount_point}/checkpoint", os.O_WRONLY if is_delayed else os.O_RDWR) for mount_point in mount_points
     ]
     time.sleep(1)
-    os.kill(mount_pid, signal.SIGSTOP)
+    signal_processes(signal.SIGSTOP, [mount_pid])
     calls = [Call(write_record, descriptors[1], RECORD_BYTES)]
     time.sleep(5 if IS_CONTROL else 12)
     calls.append(Call(write_record, descriptors[0], 0))

@@ -24,7 +24,7 @@ from harness.disks import mount_faulty_disk, set_fault
 from harness.environment import CLUSTER_DIRECTORY, IS_CONTROL, KIB
 from harness.files import read_file
 from harness.operations import mount_outside_pid_namespace
-from harness.processes import Call, Worker
+from harness.processes import Call, Worker, signal_processes
 
 WRITE_OFFSET = 4 * KIB
 # Longer than the 10 s for which a write waits for the other kernels.
@@ -46,7 +46,7 @@ def signal_appending_mount(signal_number):
         process_id = next(
             int(path.name) for path in Path("/proc").glob("[0-9]*") if f"PPid:\t{process_id}\n" in read_status(path)
         )
-    os.kill(process_id, signal_number)
+    signal_processes(signal_number, [process_id])
 
 
 def read_status(process_path):

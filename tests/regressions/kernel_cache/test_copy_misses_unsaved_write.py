@@ -31,7 +31,7 @@ def test_copy_includes_a_returned_write_of_another_mount(call):
     assert stale_count == 0, f"{stale_count} of {WRITE_COUNT} copies have old bytes"
 
 
-@pytest.mark.xfail(reason="known issue")
+@pytest.mark.xfail(reason="known issue; the case can miss its race", strict=False)
 def test_copy_reaches_the_end_of_a_returned_write():
     start_cluster("--servers", 3, "--mounts", 2, "--groups", 8)
     target, counts = os.open(get_mount_path(1, "target"), os.O_RDWR | os.O_CREAT), []

@@ -12,6 +12,7 @@ from pathlib import Path
 
 from harness.cluster import get_mount_path, get_pid, start_cluster
 from harness.environment import IS_CONTROL
+from harness.processes import signal_processes
 
 
 def test_killed_mapper_cannot_exit():
@@ -26,8 +27,7 @@ def test_killed_mapper_cannot_exit():
             mapping = mmap.mmap(descriptor, 8192)
             time.sleep(0.2)
             mapping[0] = ord("a")
-        for index in range(3):
-            os.kill(get_pid(f"storage-{index}"), signal.SIGSTOP)
+        signal_processes(signal.SIGSTOP, [get_pid(f"storage-{index}") for index in range(3)])
         time.sleep(0.5)
         if IS_CONTROL:
             os.pread(descriptor, 1, 0)

@@ -10,6 +10,7 @@ import time
 
 from harness.cluster import find_leader, get_mount_path, get_pid, start_cluster
 from harness.environment import IS_CONTROL
+from harness.processes import signal_processes
 
 RECORD_BYTES = 4096
 
@@ -44,7 +45,7 @@ def test_leader_pause_stale_size():
         log.save_record()
         log.write_record()
         if not IS_CONTROL:
-            os.kill(leader_pid, signal.SIGSTOP)
+            signal_processes(signal.SIGSTOP, [leader_pid])
         stop_time = time.monotonic()
         time.sleep(2.2 + 0.1 * (round_index % 3))
         os.fsync(log.writer)

@@ -7,7 +7,7 @@ import signal
 
 from harness.cluster import get_mount_path, get_pid, list_names, start_cluster
 from harness.environment import IS_CONTROL, log_message
-from harness.processes import call_with_timeout
+from harness.processes import call_with_timeout, signal_processes
 
 
 def test_nonblocking_lock_returns():
@@ -19,8 +19,7 @@ def test_nonblocking_lock_returns():
     assert mapping[:] == b"a"
     if not IS_CONTROL:
         mapping[:] = b"b"
-    for pid in server_pids:
-        os.kill(pid, signal.SIGSTOP)
+    signal_processes(signal.SIGSTOP, server_pids)
     result = call_with_timeout(lambda: fcntl.flock(mapper, fcntl.LOCK_EX | fcntl.LOCK_NB), 15)
     for pid in server_pids:
         os.kill(pid, signal.SIGCONT)

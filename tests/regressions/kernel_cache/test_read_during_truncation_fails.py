@@ -15,6 +15,7 @@ import time
 
 from harness.cluster import get_mount_path, get_pid, start_cluster
 from harness.environment import IS_CONTROL
+from harness.processes import signal_processes
 
 FALLOC_FL_ZERO_RANGE, PAUSE_SECONDS = 16, 12
 KEPT_DATA = bytes(100) + b"x" * 9900
@@ -59,7 +60,7 @@ def run_case(name, read_data):
         start_process(lambda: os.truncate(get_mount_path(1, name), len(KEPT_DATA)), 0.1),
     ]
     if not IS_CONTROL:
-        os.kill(get_pid("mount-2"), signal.SIGSTOP)
+        signal_processes(signal.SIGSTOP, [get_pid("mount-2")])
     # The saves wait for mount 2, so its pause ends independently of them.
     timer = threading.Timer(PAUSE_SECONDS, os.kill, [get_pid("mount-2"), signal.SIGCONT])
     timer.start()

@@ -13,6 +13,7 @@ import pytest
 from harness.cluster import find_leader, get_mount_path, get_pid, start_cluster, start_nodes, stop_nodes
 from harness.environment import IS_CONTROL
 from harness.files import read_file, write_file
+from harness.processes import signal_processes
 
 PAUSE_SECONDS = 3
 ROUND_COUNT = 5
@@ -37,7 +38,7 @@ def read_after_save(name, old_data, replaces_leader, move=None):
     descriptor = os.open(reader_path, os.O_RDONLY)
     os.close(previous_descriptor)
     time.sleep(0.2 if IS_CONTROL else 0.008)
-    os.kill(pid, signal.SIGSTOP)
+    signal_processes(signal.SIGSTOP, [pid])
     stop_nodes(leader_names)
     timer = threading.Timer(PAUSE_SECONDS * (1 + replaces_leader), os.kill, (pid, signal.SIGCONT))
     timer.start()
