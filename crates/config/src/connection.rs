@@ -17,6 +17,12 @@ impl Config {
 
     /// Returns an endpoint that connects with the file's credentials.
     pub fn create_endpoint(&self) -> Result<Endpoint> {
+        if self.credentials.authority.contains("PRIVATE KEY") {
+            tracing::warn!(
+                "credentials.authority contains the authority's private key, which can issue every role. Delete its \
+                 PRIVATE KEY section from the configuration file and from every copy; see the manual's page on security"
+            );
+        }
         let credentials = self.load_credentials()?;
         Ok(Endpoint::new(credentials, EndpointOptions { encrypt_file_data: self.cluster.encrypt_file_data }))
     }

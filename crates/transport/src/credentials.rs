@@ -89,6 +89,18 @@ fn generate_key() -> Result<KeyPair, rcgen::Error> {
     KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
 }
 
+/// Returns the first certificate section of `pem`, without any key beside it. Its lines end with `\n`.
+pub fn extract_certificate_pem(pem: &str) -> String {
+    let mut section = String::new();
+    for line in pem.lines().map(str::trim).skip_while(|line| !line.starts_with("-----BEGIN CERTIFICATE-----")) {
+        section.extend([line, "\n"]);
+        if line.starts_with("-----END") {
+            break;
+        }
+    }
+    section
+}
+
 /// A cluster's certificate authority, with its private key.
 pub struct Authority {
     cluster_id: ClusterId,
@@ -114,7 +126,7 @@ impl Authority {
         let load_issuer =
             || Ok(Issuer::new(create_parameters(AUTHORITY_LABEL, cluster_id)?, KeyPair::from_pem(key_pem)?));
         let issuer = load_issuer().map_err(add_context::<rcgen::Error>("cannot load the authority's private key"))?;
-        let authority = Self { cluster_id, certificate_pem: certificate_pem.to_owned(), issuer };
+        let authority = Self { cluster_id, certificate_pem: extract_certificate_pem(certificate_pem), issuer };
         authority
             .issue_credentials(Role::Client)
             .map_err(add_context("the authority's key does not match its certificate"))?;

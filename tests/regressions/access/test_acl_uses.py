@@ -9,11 +9,10 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from harness.access import ACCESS_ACL, DEFAULT_ACL, encode_acl, is_readable, use_identity
-from harness.cluster import get_mount_path, mount_all, run_epochfs, start_cluster, unmount_all
-from harness.environment import CLUSTER_DIRECTORY, OLD_BINARY, STATE_DIRECTORY
+from harness.cluster import get_mount_path, run_epochfs, start_cluster
+from harness.environment import CLUSTER_DIRECTORY, STATE_DIRECTORY
 from harness.metrics import count_metadata_requests
-from harness.operations import restore_namespace, upgrade_nodes, wait_for_command
-from harness.processes import wait_until
+from harness.operations import restore_namespace
 
 OWNER_ID, MEMBER_ID, NAMED_ID, GROUP_ID = 5001, 5002, 5003, 5000
 # The mode is 660, but the group has no access.
@@ -27,24 +26,24 @@ COPY_PROGRAMS = {
 }
 
 
-def start_shared_cluster(**options):
-    start_cluster("--servers", 4, "--mounts", 2, "--groups", 16, **options)
+def start_shared_cluster():
+    start_cluster("--servers", 4, "--mounts", 2, "--groups", 16)
     os.chmod(CLUSTER_DIRECTORY, 0o711)
 
 
-def copy_restricted_file(suffix=""):
+def copy_restricted_file():
     """Returns the users that can read each program's copy on the other mount."""
     os.makedirs(source := STATE_DIRECTORY / "source", exist_ok=True)
     (source / "data").write_text("restricted")
     os.chown(source / "data", OWNER_ID, GROUP_ID)
     os.setxattr(source / "data", ACCESS_ACL, RESTRICTED_ACL)
-    os.mkdir(project := get_mount_path(0, f"project{suffix}"))
+    os.mkdir(project := get_mount_path(0, "project"))
     os.chown(project, 0, GROUP_ID)
     os.chmod(project, 0o2775)
     readers = {}
     for name, copy_tree in COPY_PROGRAMS.items():
         copy_tree(source, project / name)
-        path = get_mount_path(1, f"project{suffix}/{name}/data")
+        path = get_mount_path(1, f"project/{name}/data")
         assert path.read_text() == "restricted"
         readers[name] = [user_id for user_id in (MEMBER_ID, NAMED_ID) if is_readable(path, user_id, [GROUP_ID])]
     return readers
@@ -53,29 +52,6 @@ def copy_restricted_file(suffix=""):
 def test_copy_keeps_acl():
     start_shared_cluster()
     assert copy_restricted_file() == {name: [NAMED_ID] for name in COPY_PROGRAMS}
-
-
-@pytest.mark.skipif(not OLD_BINARY, reason="EPOCHFS_PREVIOUS does not name a build of the previous release")
-def test_copy_before_upgrade_finish_grants_no_access():
-    start_shared_cluster(binary=OLD_BINARY)
-    unmount_all()
-    upgrade_nodes()
-    mount_all()
-    assert copy_restricted_file() == {name: [] for name in COPY_PROGRAMS}
-    path = get_mount_path(0, "project/cp/data")
-
-    def try_set_acl():
-        try:
-            os.setxattr(path, ACCESS_ACL, RESTRICTED_ACL)
-        except OSError as error:
-            assert error.errno == errno.EOPNOTSUPP
-            return False
-        return True
-
-    assert not try_set_acl()
-    wait_for_command("upgrade", "finish")
-    wait_until(try_set_acl, 60, "the first ACL")
-    assert copy_restricted_file("-upgraded") == {name: [NAMED_ID] for name in COPY_PROGRAMS}
 
 
 def test_concurrent_creates_inherit_one_cached_acl():

@@ -1,7 +1,7 @@
-"""A namespace restore before `upgrade finish` locks out the mounts of 5a3ec60, while the cluster reports feature
-version 3.
+"""A namespace restore before `upgrade finish` locks out the mounts of c66a8388, while the cluster reports feature
+version 4.
 
-The nodes run the new release, and the clients still have 5a3ec60. With CONTROL=1, the metadata members restart with
+The nodes run the new release, and the clients still have c66a8388. With CONTROL=1, the metadata members restart with
 their directories, and nothing is restored.
 """
 
@@ -41,9 +41,10 @@ def test_namespace_restore_during_upgrade():
     feature_version = get_json("upgrade", "status")["feature_version"]
     result = start_nodes(["mount-0"], binary=OLD_BINARY, check=False)
     log_message(
-        f"feature_version={feature_version}; the mount of 5a3ec60 starts with status {result.returncode}", result.stderr
+        f"feature_version={feature_version}; the mount of c66a8388 starts with status {result.returncode}",
+        result.stderr,
     )
     assert result.returncode == 0, (
-        f"5a3ec60 cannot mount, although `upgrade finish` has not run and `upgrade status` shows version {feature_version}"
+        f"c66a8388 cannot mount, although `upgrade finish` has not run and `upgrade status` shows version {feature_version}"
     )
     assert read_file(f"{mount}/saved") == b"x" * MIB, "the saved file has other contents"

@@ -1,6 +1,6 @@
-"""`upgrade status` omits a running mount of 5a3ec60 that was once evicted, and `upgrade finish` locks it out.
+"""`upgrade status` omits a running mount of c66a8388 that was once evicted, and `upgrade finish` locks it out.
 
-An idle mount of 5a3ec60 is paused for longer than the session timeout, and resumes. With CONTROL=1, it is not
+An idle mount of c66a8388 is paused for longer than the session timeout, and resumes. With CONTROL=1, it is not
 paused.
 """
 
@@ -30,7 +30,7 @@ def test_upgrade_misses_evicted_mount():
     finish = show_epochfs("upgrade", "finish")
     time.sleep(2)
     result = Worker().evaluate_expression(f"len(open('{mount}/saved').read())")
-    log_message("read on the mount of 5a3ec60:", result)
+    log_message("read on the mount of c66a8388:", result)
     assert result == MIB, (
-        f"`upgrade finish` exited with {finish.returncode} beside a running mount of 5a3ec60, which now gives {result}"
+        f"`upgrade finish` exited with {finish.returncode} beside a running mount of c66a8388, which now gives {result}"
     )

@@ -1,4 +1,4 @@
-"""`upgrade finish` locks out an idle mount of 5a3ec60 that was evicted before the metadata members restarted.
+"""`upgrade finish` locks out an idle mount of c66a8388 that was evicted before the metadata members restarted.
 
 With CONTROL=1 the mount is not evicted, so the command is refused.
 """
@@ -22,4 +22,4 @@ def test_mount_evicted_before_upgrade():
     upgrade_nodes()
     finish = show_epochfs("upgrade", "finish")
     result = Worker().evaluate_expression(f"len(open('{path}').read())", 20)
-    assert result == KIB, f"`upgrade finish` exited with {finish.returncode}, and the mount of 5a3ec60 gives {result}"
+    assert result == KIB, f"`upgrade finish` exited with {finish.returncode}, and the mount of c66a8388 gives {result}"

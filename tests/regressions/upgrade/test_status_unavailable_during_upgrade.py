@@ -1,4 +1,4 @@
-"""`status` reports `unavailable` while the metadata leader runs 5a3ec60 and a follower is upgraded or stopped.
+"""`status` reports `unavailable` while the metadata leader runs c66a8388 and a follower is upgraded or stopped.
 
 STOP_FOLLOWER=1 stops the follower instead of upgrading it. CONTROL=1 leaves it as it is.
 """

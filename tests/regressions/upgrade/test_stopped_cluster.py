@@ -31,7 +31,7 @@ from harness.operations import reset_service, restore_namespace, upgrade_nodes, 
 from harness.processes import run_program, wait_until
 
 # The feature version of each release.
-RELEASES = {"d43210b": 1, "75473a1": 2, "5a3ec60": 3}
+RELEASES = {"d43210b": 1, "75473a1": 2, "5a3ec60": 3, "c66a8388": 4}
 FILE_SIZES = {"empty": 0, "small": 100, "blocks": 200 * KIB + 1, "directory/large": 5 * MIB}
 HOLE_END = 3 * MIB
 MODIFICATION_TIME_NS = 1_700_000_000_123_456_789
@@ -120,7 +120,7 @@ def test_stopped_cluster(release):
     else:
         run_program("tar", "-xf", archive_path, "-C", STATE_DIRECTORY)
     start_cluster()
-    assert get_json("upgrade", "status")["feature_version"] == 3
+    assert get_json("upgrade", "status")["feature_version"] == 4
     check_all_files()
     write_tree(get_mount_path(0, "before-finish"))
 

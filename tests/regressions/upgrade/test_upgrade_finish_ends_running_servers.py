@@ -1,6 +1,6 @@
-"""`upgrade finish` ends running servers of 5a3ec60 if the operator's machine cannot connect to them.
+"""`upgrade finish` ends running servers of c66a8388 if the operator's machine cannot connect to them.
 
-Three servers still run 5a3ec60, and the health is `ok`. Only the operator's packets to them are dropped. Needs
+Three servers still run c66a8388, and the health is `ok`. Only the operator's packets to them are dropped. Needs
 nftables. CONTROL=1 drops no packet.
 """
 
@@ -65,5 +65,5 @@ def test_upgrade_finish_ends_running_servers():
         time.sleep(3)
         ended_names = [name for name in old_names if not get_pid(name)]
         pytest.fail(
-            f"`upgrade finish` succeeded while {old_names} ran 5a3ec60; {ended_names} exited, and the health is {get_health()}"
+            f"`upgrade finish` succeeded while {old_names} ran c66a8388; {ended_names} exited, and the health is {get_health()}"
         )

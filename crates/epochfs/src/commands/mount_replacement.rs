@@ -6,6 +6,7 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::Parser;
 use epochfs_config::Config;
 use epochfs_fuse::{MountOrigin, Predecessor};
+use epochfs_transport::extract_certificate_pem;
 
 use super::Command;
 use super::mount::{MountArguments, MountPlan};
@@ -25,7 +26,8 @@ pub(super) fn plan_replacement(global: &GlobalArguments, arguments: MountArgumen
     let explicit_path = global.find_explicit_config_path();
     let config_path = explicit_path.map_or_else(|| Ok(PathBuf::from(&origin.config_path)), std::path::absolute)?;
     let config = Config::load(&config_path)?;
-    ensure!(config.credentials.authority == origin.authority, "{} belongs to another cluster", config_path.display());
+    let certificates = [&config.credentials.authority, &origin.authority].map(|pem| extract_certificate_pem(pem));
+    ensure!(certificates[0] == certificates[1], "{} belongs to another cluster", config_path.display());
     Ok(MountPlan {
         arguments: MountArguments { settings, threads, ..arguments },
         config,
