@@ -47,7 +47,12 @@ impl DirectoryOpener {
             let Ok(Some((index, result))) = tokio::time::timeout(duration, calls.next()).await else {
                 return Ok(disks);
             };
-            let is_failure = |error: &io::Error| paths.len() > 1 && error.kind() != io::ErrorKind::Other;
+            // A storage server can have further directories, but a path that leads to a file is a mistake.
+            let is_failure = |error: &io::Error| match error.kind() {
+                io::ErrorKind::Other => false,
+                io::ErrorKind::AlreadyExists | io::ErrorKind::NotADirectory => paths.len() > 1,
+                _ => self.role == NodeRole::Storage,
+            };
             disks[index] = match result {
                 Err(error) if error.downcast_ref().is_some_and(is_failure) => {
                     create_placeholder(&paths[index], format!("{error:#}"))

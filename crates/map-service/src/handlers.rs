@@ -38,6 +38,8 @@ impl Service {
     pub fn add_handlers(self: &Arc<Self>, router: &mut Router) {
         self.add_credential_handlers(router);
         self.add_namespace_handlers(router);
+        self.add_method(router, Self::record_directories);
+        self.add_method(router, Self::get_recorded_directories);
         self.add_method(router, Self::watch_map);
         self.add_method(router, Self::activate_proposals);
         self.add_method(router, Self::report_complete);

@@ -1,8 +1,10 @@
-//! Finds out which program answers at a storage server's address.
+//! Finds out which program answers at a storage server's address, and keeps the directories of its store.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use epochfs_protocol::LeaderResponse;
+use epochfs_protocol::disks::{GetRecordedDirectories, RecordDirectories, RecordedDirectories};
 use epochfs_protocol::map::RegisterServer;
 use epochfs_protocol::peer::Ping;
 use epochfs_transport::TransportError;
@@ -10,6 +12,7 @@ use epochfs_types::ServerId;
 
 use crate::detector::ProbeResult;
 use crate::service::Service;
+use crate::state::Operation;
 
 const PROBE_TIMEOUT: Duration = Duration::from_millis(500);
 
@@ -24,6 +27,19 @@ impl Service {
             Err(TransportError::ConnectionRefused) => ProbeResult::Refused,
             Err(_) => ProbeResult::Unanswered,
         }
+    }
+
+    pub async fn record_directories(self: Arc<Self>, request: RecordDirectories) -> LeaderResponse<()> {
+        self.commit_operation(Operation::RecordDirectories(request)).await.map(drop)
+    }
+
+    /// It does not wait for the confirmation of the map, which may need the caller's store. A registration checks again.
+    pub async fn get_recorded_directories(
+        self: Arc<Self>,
+        request: GetRecordedDirectories,
+    ) -> LeaderResponse<Option<RecordedDirectories>> {
+        self.node.confirm_leadership().await?;
+        Ok(self.get_view().state.find_recorded_directories(&request.name))
     }
 
     /// Refuses a registration with another server's store, or with the address at which a server still answers.

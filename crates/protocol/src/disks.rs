@@ -1,13 +1,20 @@
-//! An operator's requests about the disks of one storage server. They need feature version 4.
+//! An operator's requests about the disks of one storage server, and the map service's record of those disks.
 
+use std::collections::BTreeMap;
+
+use epochfs_map::Member;
 use epochfs_types::ServerId;
 use serde::{Deserialize, Serialize};
 
+use crate::LeaderResponse;
 use crate::admin::AdminRefusal;
 
 crate::define_methods! {
     190, Administrator: ListDisks => Result<Vec<DiskReport>, AdminRefusal>;
     191, Administrator: ChangeDisk => Result<Vec<DiskReport>, AdminRefusal>;
+    // Their callers tolerate a leader that does not know them, so they are also used at feature version 4.
+    360, Server: RecordDirectories => LeaderResponse<()>;
+    361, Server: GetRecordedDirectories => LeaderResponse<Option<RecordedDirectories>>;
 }
 
 /// The stage of a disk's life.
@@ -72,4 +79,35 @@ pub struct ChangeDisk {
     pub directory: String,
     /// The change.
     pub change: DiskChange,
+}
+
+/// Tells the map service that the sender's directories have changed since its registration.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RecordDirectories {
+    /// The sender.
+    pub member: Member,
+    /// Orders the requests of one incarnation, from 1.
+    pub sequence: u64,
+    /// See [`crate::map::RegisterServer::mount_points`].
+    pub mount_points: BTreeMap<String, String>,
+    /// See [`crate::map::RegisterServer::capacity_bytes`].
+    pub capacity_bytes: u64,
+}
+
+/// Returns the directories of the server with `name`, if it is in service.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetRecordedDirectories {
+    /// Name that operators use.
+    pub name: String,
+}
+
+/// The directories in which a server's store was last known to be.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RecordedDirectories {
+    /// See [`crate::map::RegisterServer::store_id`].
+    pub store_id: u64,
+    /// See [`crate::map::RegisterServer::mount_points`].
+    pub mount_points: BTreeMap<String, String>,
+    /// Whether it was recorded at feature version 5. Release c66a8388 reports only the configured directories.
+    pub is_complete: bool,
 }

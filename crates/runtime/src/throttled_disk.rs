@@ -91,6 +91,10 @@ impl Disk for ThrottledDisk {
         self.disk.get_mount_point()
     }
 
+    fn was_empty_at_open(&self) -> bool {
+        self.disk.was_empty_at_open()
+    }
+
     fn get_file_system_id(&self) -> Option<u64> {
         self.disk.get_file_system_id()
     }

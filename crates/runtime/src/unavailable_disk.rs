@@ -25,6 +25,10 @@ impl Disk for UnavailableDisk {
         self.create_error()
     }
 
+    fn is_placeholder(&self) -> bool {
+        true
+    }
+
     fn list_files(&self) -> io::Result<Vec<String>> {
         self.create_error()
     }

@@ -21,6 +21,7 @@ mod schema_tests;
 mod server;
 mod space;
 mod startup;
+mod store_search;
 mod write;
 
 use std::sync::Arc;

@@ -1,6 +1,7 @@
 //! Deletion, verification and repair.
 
 pub(crate) mod deletion;
+pub(crate) mod disk_record;
 pub(crate) mod disks;
 pub(crate) mod repair;
 pub(crate) mod scrub;

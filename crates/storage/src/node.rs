@@ -40,6 +40,7 @@ pub struct Node {
     /// Locked until a change is saved.
     pub record: tokio::sync::Mutex<crate::startup::ServerRecord>,
     pub groups: Groups,
+    pub disk_record: crate::maintenance::disk_record::DiskRecord,
     pub follower: MapFollower,
     pub map_saver: Arc<MapSaver>,
     /// Signals that the leader of the map service does not have this server's map.

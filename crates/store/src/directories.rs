@@ -4,6 +4,7 @@ pub(crate) mod directory;
 pub(crate) mod discovery;
 pub(crate) mod evacuation;
 pub(crate) mod failure;
+pub(crate) mod inspection;
 pub(crate) mod membership;
 pub(crate) mod mirrors;
 pub(crate) mod stall;

@@ -1,5 +1,6 @@
 //! The files of a data directory.
 
+pub(crate) mod forwarding;
 pub(crate) mod frame;
 pub(crate) mod journal;
 pub(crate) mod label;

@@ -24,9 +24,11 @@ mod store;
 
 pub use allocator::Usage;
 pub use directories::directory::{DirectoryState, DiskOpener};
+pub use directories::inspection::{InspectedDirectory, inspect_directories, inspect_disks};
 pub use directories::membership::DirectoryStatus;
 pub use directories::stall::{Stall, StallDetector};
 pub use error::StoreError;
+pub use format::forwarding::StoreLocation;
 pub use format::record::Operation;
 pub use fragment_access::{FragmentError, FragmentInfo, InventoryMark, WrittenFragment};
 pub use index::group::{GroupGuard, GroupMetadata};

@@ -39,6 +39,7 @@ use epochfs_protocol::admin::{
     SetMigration,
 };
 use epochfs_protocol::coding::SetCoding;
+use epochfs_protocol::disks::RecordDirectories;
 use epochfs_protocol::map::{
     ActivateProposals, EndSessions, RegisterServer, Registration, RegistrationRefusal, ReportComplete,
     ReportCorruptTail, ReportRefusedGroups, ReportUnrepairableData, ServerStatistics,
@@ -95,6 +96,7 @@ pub enum Operation {
         is_coding_enabled: bool,
     },
     Register(RegisterServer),
+    RecordDirectories(RecordDirectories),
     SetLiveness(Vec<(Member, Liveness)>),
     ReportProgress {
         activations: Vec<ActivateProposals>,
@@ -221,6 +223,9 @@ pub struct ServerRecord {
     /// The cluster's [`Totals::moved_bytes`] when the server last ceased to be active.
     #[serde(with = "epochfs_types::since_v2")]
     pub moved_bytes_at_departure: Option<u64>,
+    /// The last [`RecordDirectories::sequence`], or 0 after a registration. Without it, `mount_points` may be incomplete.
+    #[serde(with = "epochfs_types::since_v5")]
+    pub directory_sequence: Option<u64>,
 }
 
 /// What the map service knows about a group, beyond its row of the map.
@@ -306,6 +311,7 @@ impl MapState {
                 let revision = self.map.revision;
                 return Outcome::Registered(result.map(|member| Registration { member, revision }));
             }
+            Operation::RecordDirectories(request) => self.record_directories(request, &mut change),
             Operation::SetLiveness(verdicts) => {
                 verdicts.into_iter().for_each(|(member, liveness)| self.set_liveness(member, liveness, &mut change));
             }

@@ -81,9 +81,16 @@ impl MapState {
                  this server its own name and data directories.",
                 existing_server.name, existing_server.address
             )),
-            None => {
-                same_name_id.filter(|_| known_id.is_none()).map_or(Ok(()), |id| self.check_replacement(request, id))
-            }
+            None => match (known_id, same_name_id) {
+                (None, Some(old_id)) => {
+                    self.check_replacement(request, old_id)?;
+                    self.check_examined_directories(request, old_id)
+                }
+                (Some(id), None) if self.server_records[&id].is_old_disk(request) => {
+                    self.check_examined_directories(request, id)
+                }
+                _ => Ok(()),
+            },
         }
     }
 
@@ -146,6 +153,7 @@ impl MapState {
         (server.name, server.address) = (request.name, request.address);
         (server.capacity_bytes, record.mount_points) = (request.capacity_bytes, request.mount_points);
         (record.stored_incarnation, record.log_position) = (request.stored_incarnation, request.log_position);
+        record.directory_sequence = (self.map.feature_version >= FeatureVersion::V5).then_some(0);
         (record.start_id, record.is_superseded) = (request.start_id, false);
         // A server that is down stays so until its first heartbeat. Its groups would otherwise be sealed while it starts.
         if record.liveness != Liveness::Down {

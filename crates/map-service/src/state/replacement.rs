@@ -2,11 +2,12 @@
 
 use std::path::Path;
 
+use epochfs_protocol::disks::{RecordDirectories, RecordedDirectories};
 use epochfs_protocol::map::RegisterServer;
-use epochfs_types::ServerId;
+use epochfs_types::{FeatureVersion, ServerId};
 
-use super::MapState;
-use crate::text::{format_bytes, join_arguments};
+use super::{Change, MapState};
+use crate::text::{format_bytes, join_arguments, join_names};
 
 impl MapState {
     /// Refuses a known store under the name of another server that is in service.
@@ -22,6 +23,48 @@ impl MapState {
             )),
             _ => Ok(()),
         }
+    }
+
+    pub(super) fn record_directories(&mut self, request: RecordDirectories, change: &mut Change) {
+        let RecordDirectories { member, sequence, mount_points, capacity_bytes } = request;
+        let (is_current, has_sequence) = (self.is_current(member), self.map.feature_version >= FeatureVersion::V5);
+        let (Some(server), Some(record)) =
+            (self.map.servers.get_mut(&member.server_id), self.server_records.get_mut(&member.server_id))
+        else {
+            return;
+        };
+        if is_current && record.directory_sequence < Some(sequence) {
+            (record.mount_points, record.directory_sequence) = (mount_points, has_sequence.then_some(sequence));
+            if std::mem::replace(&mut server.capacity_bytes, capacity_bytes) != capacity_bytes {
+                self.mark_servers_changed(change);
+            }
+        }
+    }
+
+    /// Returns the directories of the server with `name`, if it is in service.
+    pub(crate) fn find_recorded_directories(&self, name: &str) -> Option<RecordedDirectories> {
+        let server_id = self.find_server(name).filter(|id| self.map.servers[id].is_in_service())?;
+        let record = &self.server_records[&server_id];
+        Some(RecordedDirectories {
+            store_id: self.map.servers[&server_id].store_id,
+            mount_points: record.mount_points.clone(),
+            is_complete: record.directory_sequence.is_some(),
+        })
+    }
+
+    /// Refuses a new store, or an old copy of the present one, unless its start has examined each recorded directory.
+    pub(super) fn check_examined_directories(&self, request: &RegisterServer, old_id: ServerId) -> Result<(), String> {
+        let recorded_names = self.server_records[&old_id].mount_points.keys();
+        let names = Vec::from_iter(recorded_names.filter(|name| !request.mount_points.contains_key(*name)));
+        if names.is_empty() || !self.map.servers[&old_id].is_in_service() {
+            return Ok(());
+        }
+        Err(format!(
+            "the directories of {} lack its latest data, and this start has not examined {}. Mount those disks, put \
+             them into node.directories, and start it again.",
+            request.name,
+            join_names(&names)
+        ))
     }
 
     /// Returns the server that is up at the address of `request`, unless that process has stopped and now restarts.

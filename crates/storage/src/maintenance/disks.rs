@@ -6,8 +6,9 @@ use epochfs_protocol::admin::AdminRefusal;
 use epochfs_protocol::disks::{ChangeDisk, DiskChange, DiskReport, DiskState, ListDisks};
 use epochfs_store::{DirectoryState, DirectoryStatus};
 use epochfs_types::ServerId;
+use tokio::time::timeout;
 
-use crate::node::Node;
+use crate::node::{CALL_TIMEOUT, Node};
 
 fn convert_status(status: DirectoryStatus) -> DiskReport {
     let DirectoryStatus { name, state, error, stored_bytes, capacity_bytes, available_bytes, has_index } = status;
@@ -40,6 +41,11 @@ impl Node {
     pub async fn handle_change_disk(self: Arc<Self>, request: ChangeDisk) -> Result<Vec<DiskReport>, AdminRefusal> {
         self.check_receiver(request.server_id)?;
         let (store, directory) = (&self.groups.store, &request.directory);
+        if request.change == DiskChange::Drain && !self.try_record_directories().await {
+            let reason = "the map service has not recorded its other disks, so a start might not find them. See \
+                          `epochfs status`; during an upgrade, upgrade the map service first";
+            return Err(AdminRefusal(reason.to_owned()));
+        }
         let result = match request.change {
             DiskChange::Add => store.add_directory(directory).await,
             DiskChange::Drain => store.drain_directory(directory).await,
@@ -47,6 +53,12 @@ impl Node {
         };
         result.map_err(|error| AdminRefusal(error.to_string()))?;
         tracing::info!(directory, change = ?request.change, "an operator has changed a disk");
+        // After a timeout, `follow_directories` continues.
+        self.try_record_directories().await;
         Ok(self.list_disks())
+    }
+
+    async fn try_record_directories(&self) -> bool {
+        matches!(timeout(2 * CALL_TIMEOUT, self.record_directories()).await, Ok(Ok(())))
     }
 }

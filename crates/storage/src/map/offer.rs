@@ -78,6 +78,7 @@ pub async fn offer_current_map(node: Arc<Node>, registration: RegisterServer) {
     loop {
         node.outdated_leader_found.notified().await;
         if node.map_saver.read_map(ClusterMap::is_in_use) {
+            let registration = RegisterServer { mount_points: node.list_mount_points(), ..registration.clone() };
             send_offers(&node.map_service, |includes_map| OfferMap {
                 is_registered: true,
                 ..node.map_saver.read_map(|map| create_offer(&registration, map, includes_map))

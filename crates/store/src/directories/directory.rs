@@ -101,6 +101,10 @@ impl Directory {
         std::mem::replace(&mut self.disk.lock(), Arc::new(disk))
     }
 
+    pub fn set_disk(&self, disk: Arc<dyn Disk>) {
+        *self.disk.lock() = disk;
+    }
+
     pub fn get_state(&self) -> DirectoryState {
         self.condition.borrow().state
     }

@@ -11,6 +11,7 @@ use crate::compaction::{LivePayload, find_live_payloads, move_batch, yield_to_co
 use crate::directories::directory::{Directory, DirectoryState};
 use crate::directories::membership::erase_directory;
 use crate::directories::stall::OperationKind;
+use crate::format::forwarding::{StoreLocation, write_forwarding};
 use crate::format::segment::SegmentId;
 use crate::log::tail::Stream;
 use crate::store::Shared;
@@ -150,7 +151,14 @@ async fn close_directory<M: GroupMetadata>(shared: &Shared<M>, directory: &Arc<D
     crate::log::pipeline::retry_while_full(log, || log.save_roster()).await?;
     if is_drained {
         record_coverage("store_directory_drained");
-        let erasure = directory.run_operation(OperationKind::Probe, false, |disk, _| erase_directory(&**disk));
+        let directory_names = log.files.directories.iter_writable().map(|other| other.name.clone()).collect();
+        let location = StoreLocation { store_id: shared.store_id, directory_names };
+        let erasure = directory.run_operation(OperationKind::Probe, false, move |disk, _| {
+            // On a full file system, the erasure makes room for the file.
+            let result = write_forwarding(disk, &location);
+            erase_directory(&**disk)?;
+            result.or_else(|_| write_forwarding(disk, &location))
+        });
         tokio::select! {
             biased;
             result = erasure => drop(result.inspect_err(|error| tracing::warn!(%error, "cannot empty a drained directory"))),

@@ -1,17 +1,26 @@
 //! An operator's changes of a running store's directories. Each is idempotent.
 
+use std::collections::BTreeMap;
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use epochfs_runtime::{Disk, record_coverage, run_blocking};
 use epochfs_types::FeatureVersion;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::directories::directory::{Directory, DirectoryState, MAX_DIRECTORY_COUNT};
 use crate::directories::discovery::has_data;
+use crate::directories::inspection::inspect_directories;
 use crate::error::{list_files, remove_file, sync_directory};
+use crate::format::forwarding::remove_forwarding;
 use crate::format::label::{LABEL_NAME, Label, read_label};
-use crate::{GroupMetadata, Store, StoreError};
+use crate::store::Shared;
+use crate::{GroupMetadata, Store, StoreError, StoreOptions};
+
+/// Time between two attempts to open a directory that was missing at the start.
+const REOPEN_INTERVAL: Duration = Duration::from_secs(2);
 
 /// The names of the files that a store, or its server, can have in a directory start with these.
 const FILE_NAME_PREFIXES: [&str; 8] =
@@ -67,6 +76,12 @@ impl<M: GroupMetadata> Store<M> {
             }
         });
         statuses.filter(|status| status.state != DirectoryState::Retired || status.stored_bytes > 0).collect()
+    }
+
+    /// Returns the mount point of each active or draining directory, by its name.
+    pub fn list_mount_points(&self) -> BTreeMap<String, String> {
+        let directories = self.shared.log.files.directories.iter_writable();
+        directories.filter_map(|item| Some((item.name.clone(), item.get_disk().get_mount_point()?))).collect()
     }
 
     /// Makes the empty directory `name` active. It replaces a failed or drained one with that name.
@@ -208,6 +223,7 @@ impl<M: GroupMetadata> Store<M> {
             Label { format_version: FeatureVersion::V4 as u32, store_id, directory_index: index, directory_names };
         let labeled_disk = disk.clone();
         self.run_with_timeout(&name, move || {
+            remove_forwarding(&*labeled_disk)?;
             erase_directory(&*labeled_disk).and_then(|()| label.write_to(&labeled_disk))
         })
         .await?;
@@ -236,6 +252,38 @@ impl<M: GroupMetadata> Store<M> {
         });
         register.await.unwrap_or(Err(StoreError::Closed))
     }
+}
+
+/// Makes the payloads of the directories that were missing at the start readable, once their disks are mounted.
+///
+/// Such a directory stays failed, so its payloads are verified and copied to the others.
+pub(crate) async fn reopen_missing_directories<M: GroupMetadata>(
+    shared: Arc<Shared<M>>,
+    membership_mutex: Arc<tokio::sync::Mutex<()>>,
+    options: StoreOptions,
+) -> Result<Infallible, StoreError> {
+    let is_missing =
+        |directory: &Arc<Directory>| directory.get_live_bytes() > 0 && directory.get_disk().is_placeholder();
+    let mut directories = Vec::from_iter(shared.log.files.directories.iter().cloned().filter(is_missing));
+    while !directories.is_empty() && options.disk_opener.is_some() {
+        sleep(REOPEN_INTERVAL).await;
+        let _guard = membership_mutex.lock().await;
+        let names = Vec::from_iter(directories.iter().map(|directory| directory.name.clone()));
+        let mut results = inspect_directories(&names, &options).await.into_iter();
+        directories.retain(|directory| match results.next().expect("each name has a result") {
+            Ok(found) if found.label == Some((shared.store_id, directory.index)) && is_missing(directory) => {
+                record_coverage("store_directory_reopened");
+                tracing::info!(directory = directory.name, "a missing disk has returned; its data is being copied");
+                directory.set_disk(found.disk);
+                shared.log.record_change(&mut shared.log.state.lock());
+                false
+            }
+            // Each further attempt would block another thread.
+            Err(StoreError::Io { kind: std::io::ErrorKind::TimedOut, .. }) => false,
+            _ => is_missing(directory),
+        });
+    }
+    std::future::pending().await
 }
 
 fn describe_needed_directory(name: &str, stored_bytes: u64) -> String {

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use epochfs_runtime::{Disk, get_random_u64, run_blocking};
+use epochfs_runtime::{Disk, run_blocking};
 
 use crate::allocator::{Allocator, SnapshotSize};
 use crate::directories::directory::{Directory, DirectoryState};
@@ -12,6 +12,7 @@ use crate::directories::discovery::{DiscoveredStore, discover_store, has_half, r
 use crate::directories::mirrors::Mirrors;
 use crate::directories::watermark::{PayloadSelector, UnconfirmedPayloads, WatermarkWriter};
 use crate::error::{FilePath, list_files, remove_file, sync_directory};
+use crate::format::forwarding::remove_forwarding;
 use crate::format::journal::{Journal, JournalStart, JournalTail, detect_directory_copy};
 use crate::format::label::{INITIAL_FORMAT_VERSION, write_labels};
 use crate::format::roster::{IndexLayout, RosterWriter};
@@ -53,18 +54,13 @@ struct LoadedIndex<M> {
     replayed_bytes: u64,
 }
 
-/// Recovers the store in `disks`. If they hold no data, it first formats them.
+/// Recovers the store in `disks`. Returns `None` if they hold no data.
 pub(crate) async fn recover_store<M: GroupMetadata>(
     disks: Vec<Arc<dyn Disk>>,
     options: &StoreOptions,
-) -> Result<RecoveredStore<M>, StoreError> {
-    let DiscoveredStore { store_id, directories, roster, has_roster, is_uniform, new_disks } = loop {
-        if let Some(store) = discover_store(&disks, options).await? {
-            break store;
-        }
-        let (disks, store_id) = (disks.clone(), get_random_u64());
-        run_blocking(move || format_store(&disks, store_id)).await?;
-    };
+) -> Result<Option<RecoveredStore<M>>, StoreError> {
+    let Some(store) = discover_store(&disks, options).await? else { return Ok(None) };
+    let DiscoveredStore { store_id, directories, roster, has_roster, is_uniform, new_disks } = store;
     drop(disks);
     let (files, may_fail) = (SegmentFiles::new(directories), roster.generation > 0);
     let file_lengths = measure_directories(&files, &roster.layout, may_fail, options).await?;
@@ -87,7 +83,7 @@ pub(crate) async fn recover_store<M: GroupMetadata>(
     for (key, location) in missing_fragments {
         shared.mark_fragment_corrupt(&key, &location.segment, "its data directory lacks the payload");
     }
-    Ok(RecoveredStore { shared, is_copy, new_disks })
+    Ok(Some(RecoveredStore { shared, is_copy, new_disks }))
 }
 
 /// Returns the length of every segment file. With `may_fail`, an error fails only its directory.
@@ -240,7 +236,8 @@ fn create_segment_files(files: &SegmentFiles, segment_ids: impl Iterator<Item = 
     directory_indexes.into_iter().try_for_each(|index| sync_directory(&*files.directories[index].get_disk()))
 }
 
-fn format_store(disks: &[Arc<dyn Disk>], store_id: u64) -> Result<(), StoreError> {
+pub(crate) fn format_store(disks: &[Arc<dyn Disk>], store_id: u64) -> Result<(), StoreError> {
+    disks.iter().try_for_each(|disk| remove_forwarding(&**disk))?;
     let start = JournalStart { number: 1, position: 0 };
     write_labels(disks, store_id, INITIAL_FORMAT_VERSION)?;
     let files = SegmentFiles::new([Directory::new(0, disks[0].clone(), DirectoryState::Active, None)]);

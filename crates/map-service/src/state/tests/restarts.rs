@@ -2,11 +2,12 @@
 
 use epochfs_map::ServerState;
 use epochfs_protocol::admin::{ContinuationReport, ContinueWithoutServers, Health, ServerChange};
+use epochfs_protocol::disks::RecordDirectories;
 use epochfs_protocol::map::{RegisterServer, ReportCorruptTail};
 use epochfs_protocol::skipped_members::ReportSkippedCopies;
 use epochfs_types::{GroupIndex, Incarnation};
 
-use super::{Cluster, get_name};
+use super::{CAPACITY_BYTES, Cluster, get_name};
 use crate::state::{Liveness, Operation, Outcome};
 
 /// Returns a cluster with one group, and its members, which are down.
@@ -239,4 +240,35 @@ fn status_offers_a_continuation_from_a_copy_beside_two_replaced_disks() {
     cluster.start_server_on_empty_disk(third);
     let remedy = cluster.find_continuation_remedy().unwrap();
     assert!(remedy.contains(&format!("continue-without {} --accept-stale-data", get_name(first))), "{remedy}");
+}
+
+#[test]
+fn new_or_old_store_must_have_examined_the_recorded_directories() {
+    let mut cluster = Cluster::new(4, 8);
+    let list_mount_points = |names: &[&str]| names.iter().map(|name| (name.to_string(), "/".to_owned())).collect();
+    let (member, capacity_bytes) = (cluster.get_member(0), 2 * CAPACITY_BYTES);
+    // The second request is a delayed one.
+    for (sequence, names) in [(2, &["/a", "/b"][..]), (1, &["/a"])] {
+        let (mount_points, capacity_bytes) = (list_mount_points(names), sequence * CAPACITY_BYTES);
+        let request = RecordDirectories { member, sequence, mount_points, capacity_bytes };
+        cluster.apply(Operation::RecordDirectories(request));
+    }
+    assert_eq!(cluster.get_server(0).capacity_bytes, capacity_bytes);
+    cluster.report_usage(0, 1);
+
+    for store_id in [0, 99] {
+        let mut register_store = |names: &[&str]| {
+            let (mount_points, request) = (list_mount_points(names), cluster.create_registration(0));
+            cluster.register(RegisterServer {
+                store_id,
+                stored_incarnation: Incarnation(0),
+                log_position: 0,
+                mount_points,
+                ..request
+            })
+        };
+        let message = register_store(&["/a"]).unwrap_err();
+        assert!(message.contains("has not examined /b"), "{message}");
+        register_store(&["/a", "/b"]).unwrap();
+    }
 }
