@@ -50,7 +50,11 @@ impl DiskCommand {
             Self::Replace(disk) => disk.apply_change(global, DiskChange::Replace).await?,
             Self::Drain { disk, wait } => {
                 let mut disks = disk.apply_change(global, DiskChange::Drain).await?;
-                let is_pending = |view: &DiskView| matches!(view.disk.state, DiskState::Draining | DiskState::Retired);
+                let is_pending = |DiskView { disk, .. }: &DiskView| match disk.state {
+                    DiskState::Active | DiskState::Drained => false,
+                    DiskState::Draining => true,
+                    DiskState::Failed | DiskState::Retired => disk.stored_bytes > 0,
+                };
                 while wait && disks.iter().any(is_pending) {
                     tokio::time::sleep(POLL_INTERVAL).await;
                     disks = list_disks(global, std::slice::from_ref(&disk.server)).await?;
