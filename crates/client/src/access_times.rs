@@ -66,7 +66,7 @@ impl Session {
         }
     }
 
-    /// Sends the reads so far, for a purge. `open_files` count as read, because the service does not know that they are open.
+    /// Sends the reads so far, for a purge by a leader of the previous release. `open_files` count as read, because the service does not know that they are open.
     pub async fn report_all_accesses(&self, open_files: Vec<epochfs_protocol::metadata::Attributes>) {
         let time = self.estimate_service_time();
         let outdated_files = open_files.iter().filter(|file| AccessState::from(*file).is_outdated(time));

@@ -30,7 +30,7 @@ impl Client {
         self.get_upgraded_session(FEATURE_NAME).await?.call_metadata(&GetPurgePolicy { directory_id }).await
     }
 
-    /// Returns once the access times include every earlier read of every client. A silent one delays it until its eviction.
+    /// Makes a leader of the previous release collect the reads of every client. Later leaders need no such call.
     pub async fn collect_accesses(&self) -> Result<(), Error> {
         let (session, mut request) = (self.get_upgraded_session(FEATURE_NAME).await?, CollectAccesses(None));
         while let Some(time) = session.call_metadata(&request).await? {

@@ -257,12 +257,10 @@ pub enum Safeguard {
     LostWriteRecord,
     /// Requests cannot change a committed checkpoint.
     CheckpointSeal,
-    /// A purge first has every session report its reads.
-    AccessCollection,
-    /// A purge uses only a time on which the metadata members agree.
-    ClockComparison,
-    /// A purge counts a time that a wrong clock can have stamped as the end of that error.
-    UnreliableTimeRange,
+    /// A purge counts the files that were opened without a handle as used, and waits for their retention leases.
+    DeferredOpenUse,
+    /// A purge also measures ages in the service's elapsed time.
+    ElapsedTimeAge,
     /// The credits of uncommitted writes count against the limits of a quota.
     HeldQuotaCredit,
     /// The servers withhold the unused part of a tree's reservation.

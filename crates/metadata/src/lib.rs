@@ -10,7 +10,6 @@
 //!
 //! [`epochfs_protocol::metadata`] states the protocol.
 
-mod clock_probe;
 mod leader;
 mod metrics;
 mod namespace_record;

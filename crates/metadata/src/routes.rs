@@ -13,7 +13,6 @@ use futures::FutureExt;
 use prometheus_client::metrics::histogram::Histogram;
 use tokio::time::Instant;
 
-use crate::clock_probe::add_clock_probe;
 use crate::leader::{Leader, LeaseScope, RequestError, RequestResult};
 use crate::service::Service;
 use crate::state::Applied;
@@ -27,7 +26,6 @@ struct Routes<'a> {
 /// Adds every method of the service to `router`.
 pub fn add_routes(service: &Arc<Service>, router: &mut Router) {
     add_witness_probe(service, router);
-    add_clock_probe(router);
     let mut routes = Routes { service, router };
     routes.add_session_methods();
     routes.add_query_methods();
@@ -275,9 +273,7 @@ impl Routes<'_> {
         self.add_method("get_purge_policy", |leader, request: GetPurgePolicy| async move {
             leader.query_state(|state| state.get_purge_policy(request.directory_id)).await
         });
-        self.add_method("collect_accesses", |leader, request: CollectAccesses| async move {
-            leader.collect_accesses(request).await
-        });
+        self.add_method("collect_accesses", |_, _: CollectAccesses| async { Ok(None) });
         self.add_method("list_unused_files", |leader, request: ListUnusedFiles| async move {
             leader.list_unused_files(request).await
         });

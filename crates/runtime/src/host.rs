@@ -7,7 +7,6 @@ use std::time::{Duration, SystemTime};
 
 use epochfs_instrumentation::{Hooks, install_hooks};
 use futures::future::BoxFuture;
-use rustix::time::{ClockId, clock_gettime};
 use tokio::task::AbortHandle;
 
 use crate::{Listener, Safeguard, Stream};
@@ -79,6 +78,11 @@ pub fn get_boot_time() -> Duration {
     if let Some(host) = get_host() {
         return host.get_boot_time();
     }
-    let time = clock_gettime(ClockId::Boottime);
+    let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
+    // Like the standard library's clocks, it calls the C library, so that a preloaded library can let days pass.
+    #[allow(unsafe_code)]
+    // SAFETY: `time` is valid for writes.
+    let result = unsafe { libc::clock_gettime(libc::CLOCK_BOOTTIME, &raw mut time) };
+    assert_eq!(result, 0, "CLOCK_BOOTTIME is unavailable");
     Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
 }

@@ -51,15 +51,10 @@ fn use_of_a_reservation_by_others_is_detected() {
 
 #[test]
 fn purge_of_a_file_whose_read_is_unreported_is_detected() {
-    require_failure(Safeguard::AccessCollection, "purge_beside_readers", "wrong purge");
+    require_failure(Safeguard::DeferredOpenUse, "purge_beside_readers", "wrong purge");
 }
 
 #[test]
-fn purge_by_a_clock_that_is_ahead_is_detected() {
-    require_failure(Safeguard::ClockComparison, "purge_with_wrong_clocks", "wrong purge");
-}
-
-#[test]
-fn purge_of_a_file_that_was_stamped_by_a_clock_that_is_behind_is_detected() {
-    require_failure(Safeguard::UnreliableTimeRange, "purge_with_wrong_clocks", "wrong purge");
+fn purge_by_wall_clocks_alone_is_detected() {
+    require_failure(Safeguard::ElapsedTimeAge, "purge_with_wrong_clocks", "wrong purge");
 }

@@ -2,45 +2,44 @@
 
 import json
 import os
+import signal
 
 from harness.access import use_identity
-from harness.cluster import find_leader_of_complete_service, get_json, get_mount_path, get_pid, run_epochfs
+from harness.clocks import DAY_SECONDS, set_clock_offset, set_passed_time, start_cluster_with_clock_offsets
+from harness.cluster import (
+    find_leader,
+    get_json,
+    get_mount_path,
+    list_names,
+    list_session_ids,
+    run_epochfs,
+    stop_nodes,
+)
 from harness.environment import STATE_DIRECTORY
-from harness.processes import poll_until, run_program, wait_until
+from harness.files import write_file
+from harness.operations import mount_with_options
+from harness.processes import run_program, wait_until
 from harness.users import OTHER_ID, USER_ID, run_as_user, start_shared_cluster
 
-DAY_SECONDS = 86400
-SKIP_PATH = STATE_DIRECTORY / "days-have-passed"
-# The wall clock is three days ahead while SKIP_PATH exists, and in a process whose ID names a file beside it.
-CLOCK_SOURCE = f"""
-#include <stdio.h>
-#include <sys/syscall.h>
-#include <time.h>
-#include <unistd.h>
-int clock_gettime(clockid_t clock, struct timespec *time) {{
-    int result = syscall(SYS_clock_gettime, clock, time);
-    if (clock != CLOCK_REALTIME) return result;
-    char own_path[256];
-    snprintf(own_path, sizeof own_path, "{SKIP_PATH}-%d", getpid());
-    if (access("{SKIP_PATH}", F_OK) == 0 || access(own_path, F_OK) == 0) time->tv_sec += {3 * DAY_SECONDS};
-    return result;
-}}
-"""
+
+def wait_for_releases():
+    """A closed file counts as open until its mount has released it."""
+    wait_until(lambda: not any(client["open_file_count"] for client in get_json("client", "list")), 60, "the releases")
 
 
-def start_cluster_with_clock():
-    (source := STATE_DIRECTORY / "clock.c").write_text(CLOCK_SOURCE)
-    run_program("gcc", "-shared", "-fPIC", "-o", source.with_suffix(".so"), source)
-    os.environ["LD_PRELOAD"] = str(source.with_suffix(".so"))
-    start_shared_cluster()
-    del os.environ["LD_PRELOAD"]
+def create_scratch_tree(*names):
+    start_cluster_with_clock_offsets()
+    (tree := get_mount_path(0, "scratch")).mkdir()
+    for name in names:
+        write_file(tree / name, name.encode())
+    wait_for_releases()
+    run_epochfs("policy", "set", tree, "--purge-unused-after", "2d")
+    return tree
 
 
-def skip_days():
-    """A mount takes the time from the attributes of a new file."""
-    SKIP_PATH.touch()
-    for index in range(2):
-        get_mount_path(index, f"clock-{index}").touch()
+def purge_tree(tree):
+    """Returns the names of the removed files."""
+    return sorted(os.path.relpath(file["path"], tree) for file in get_json("purge", tree)["files"])
 
 
 def list_paths(result):
@@ -49,7 +48,7 @@ def list_paths(result):
 
 
 def test_purge_removes_only_unused_files():
-    start_cluster_with_clock()
+    start_cluster_with_clock_offsets()
     tree = get_mount_path(0, "scratch")
     with use_identity(USER_ID):
         (tree / "inner").mkdir(parents=True)
@@ -61,41 +60,70 @@ def test_purge_removes_only_unused_files():
     run_epochfs("policy", "set", tree, "--purge-unused-after", "2d")
     assert get_json("policy", "show", tree / "inner/old")["purge_unused_after_seconds"] == 2 * DAY_SECONDS
     wait_until(lambda: run_program("chattr", "+i", tree / "immutable", check=False).returncode == 0, 60, "the flag")
-    wait_until(lambda: not get_json("purge", tree, "--dry-run")["is_suspended"], 60, "the first check of the clocks")
+    wait_for_releases()
     assert list_paths(run_as_user("purge", tree)) == []
 
-    skip_days()
+    set_passed_time(3 * DAY_SECONDS)
     descriptor = os.open(get_mount_path(1, "scratch/open"), os.O_RDONLY)
     assert get_mount_path(1, "scratch/read").read_text() == "read"
     expected = [f"{tree}/inner/old", f"{tree}/old"]
-    # A closed file counts as open until its mount has released it.
-    wait_until(lambda: len(list_paths(run_as_user("purge", tree, "--dry-run"))) >= len(expected), 60, "the releases")
     assert list_paths(run_as_user("purge", tree, "--dry-run")) == expected and (tree / "old").exists()
     assert list_paths(run_as_user("purge", tree)) == expected
     assert sorted(os.listdir(get_mount_path(1, "scratch"))) == ["foreign", "immutable", "inner", "open", "read"]
-    wait_until(lambda: get_json("purge", tree)["file_count"] == 1, 60, "the removal of the other user's file")
+    assert purge_tree(tree) == ["foreign/old"]
     assert os.read(descriptor, 10) == b"open" and get_mount_path(1, "outside").exists()
     logged_files = json.loads(run_as_user("purge", tree, "--log", "--json").stdout)["files"]
     assert sorted(file["path"] for file in logged_files) == expected
     assert get_json("purge", tree, "--log")["file_count"] == 3
 
 
-def test_wrong_clock_of_the_leader_purges_no_new_file():
-    start_cluster_with_clock()
-    tree = get_mount_path(0, "scratch")
-    tree.mkdir()
-    run_epochfs("policy", "set", tree, "--purge-unused-after", "2d")
-    (tree / "new").write_text("new")
-    leader_id = get_pid(find_leader_of_complete_service("metadata"))
-    (leader_skip_path := SKIP_PATH.with_name(f"{SKIP_PATH.name}-{leader_id}")).touch()
-    # A closed file counts as open until its mount has released it.
-    assert not poll_until(lambda: get_json("purge", tree)["file_count"] > 0, 10), "the new file was removed"
-    wait_until(lambda: get_json("purge", tree)["is_suspended"], 60, "the suspension")
-    assert "clocks of the metadata members differ" in run_as_user("purge", tree).stderr
+def test_clocks_that_are_ahead_purge_no_new_file():
+    tree = create_scratch_tree("new")
+    for name in [find_leader("metadata"), *list_names("metadata", "mount")]:
+        set_clock_offset(3 * DAY_SECONDS, name)
+        assert purge_tree(tree) == []
+    set_passed_time(3 * DAY_SECONDS)
+    assert purge_tree(tree) == ["new"]
 
-    leader_skip_path.unlink()
-    wait_until(lambda: not get_json("purge", tree)["is_suspended"], 60, "the end of the suspension")
-    assert (tree / "new").read_text() == "new"
+
+def test_files_that_were_used_under_clocks_that_are_behind_stay():
+    tree = create_scratch_tree("old", "read")
+    set_passed_time(5 * DAY_SECONDS)
+    set_clock_offset(0)
+    # The timestamps of a mount never decrease, so this one starts with the wrong time.
+    mount_point = mount_with_options("new-mount")
+    write_file(f"{mount_point}/scratch/new", b"new")
+    assert (tree / "read").read_text() == "read"
+    wait_for_releases()
+    stop_nodes([find_leader("metadata")], signal.SIGTERM)
+    set_clock_offset(5 * DAY_SECONDS)
+    assert purge_tree(tree) == ["old"]
+
+
+def test_each_read_is_a_use():
+    """Small files of a listed directory are opened without a request, from about the third one on."""
+    names = [f"{kind}-{index}" for kind in ("flag", "option") for index in range(20)]
+    tree = create_scratch_tree("old", *names)
+    (tree / "inner").mkdir()
+    for name in names:
+        write_file(tree / "inner" / name, name.encode())
+    mount_point = mount_with_options("noatime-mount", "--noatime")
+    wait_for_releases()
+    set_passed_time(3 * DAY_SECONDS)
+
+    def read_files(directory, prefix, flags=0):
+        for name in sorted(name for name in os.listdir(directory) if name.startswith(prefix)):
+            with open(os.open(f"{directory}/{name}", os.O_RDONLY | flags)) as file:
+                assert file.read() == name
+
+    read_files(tree, "flag", os.O_NOATIME)
+    read_files(f"{mount_point}/scratch", "option")
+    read_files(get_mount_path(1, "scratch/inner"), "")
+    stop_nodes(["mount-1"])
+    run_epochfs("client", "evict", *list_session_ids("mount-1"))
+    wait_until(lambda: not list_session_ids("mount-1"), 60, "the eviction")
+    wait_for_releases()
+    assert purge_tree(tree) == ["old"]
 
 
 def test_bad_commands_change_nothing():

@@ -1,15 +1,17 @@
 //! The retention leases of a session, and the reads of the files that it opens under them.
 
-use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use epochfs_data_client::Reader;
-use epochfs_protocol::metadata::{Attributes, InodeId, Operation};
+use epochfs_protocol::metadata::{Attributes, InodeId, MAX_DEFERRED_OPEN_COUNT, Operation};
 use epochfs_runtime::{get_boot_time, spawn};
-use tokio::sync::{OwnedRwLockReadGuard, RwLock};
+use futures::future::join_all;
+use parking_lot::Mutex;
+use tokio::sync::{Notify, OwnedRwLockReadGuard, RwLock, SetOnce};
 
 use super::Session;
 use crate::read_cache::FileVersion;
@@ -20,9 +22,31 @@ const RETENTION_TIME: Duration = Duration::from_secs(1);
 const MIN_REMAINING_LEASE_TIME: Duration = Duration::from_millis(250);
 
 /// The lease of each directory. It is `None` while it is requested or after a refusal.
-///
-/// Each open file without a handle holds the lock shared. Its value says whether the return has begun.
-pub(super) type RetentionLeases = BTreeMap<InodeId, Option<Arc<RwLock<bool>>>>;
+pub(super) type RetentionLeases = BTreeMap<InodeId, Option<Arc<RetentionLease>>>;
+
+#[derive(Default)]
+pub(super) struct RetentionLease {
+    /// Each open file without a handle holds the lock shared. Its value says whether the return has begun.
+    lock: Arc<RwLock<bool>>,
+    /// The files that were opened under the lease. A purge learns of their use from its return.
+    opened_ids: Mutex<BTreeSet<InodeId>>,
+    /// Starts the return before [`RETENTION_TIME`] has passed.
+    return_request: Notify,
+    return_completion: SetOnce<()>,
+}
+
+impl RetentionLease {
+    /// Returns false, and requests the return, if the lease cannot cover a further file.
+    fn record_open(&self, inode_id: InodeId) -> bool {
+        let mut opened_ids = self.opened_ids.lock();
+        let has_capacity = opened_ids.len() < MAX_DEFERRED_OPEN_COUNT;
+        match has_capacity {
+            true => _ = opened_ids.insert(inode_id),
+            false => self.return_request.notify_one(),
+        }
+        has_capacity
+    }
+}
 
 impl Session {
     /// Returns the attributes of a file that may be opened without a handle, for as long as the guard is held.
@@ -43,23 +67,27 @@ impl Session {
             self.renew_directory_leases(directory_id).await.ok()?;
         }
         // The guard comes first, so that a recall either prevents the open or waits for it.
-        let guard = lease.try_read_owned().ok().filter(|is_returned| !**is_returned)?;
+        let guard = lease.lock.clone().try_read_owned().ok().filter(|is_returned| !**is_returned)?;
         let attributes = self.read_directory_cache(|cache, now| {
             let attributes = cache.find_attributes(inode_id, now + MIN_REMAINING_LEASE_TIME);
             attributes.filter(|_| cache.find_small_file_parent(inode_id) == Some(directory_id))
         })?;
-        Some((attributes, guard))
+        lease.record_open(inode_id).then_some((attributes, guard))
     }
 
     async fn hold_retention_lease(self: Arc<Self>, directory_id: InodeId) {
         let is_granted = self.send_mutation(Operation::AcquireRetentionLease(directory_id)).await.is_ok();
-        let lease = is_granted.then(Arc::<RwLock<bool>>::default);
+        let lease = is_granted.then(Arc::<RetentionLease>::default);
         self.directories.retention_leases.lock().insert(directory_id, lease.clone());
-        tokio::time::sleep(RETENTION_TIME).await;
         if let Some(lease) = lease {
-            *lease.write().await = true;
+            tokio::time::timeout(RETENTION_TIME, lease.return_request.notified()).await.unwrap_or_default();
+            *lease.lock.write().await = true;
+            let opened_ids = Vec::from_iter(std::mem::take(&mut *lease.opened_ids.lock()));
             // After a failure, the lease ends with the session.
-            let _ = self.send_mutation(Operation::ReturnRetentionLease(directory_id)).await;
+            let _ = self.send_mutation(Operation::ReturnRetentionLease(directory_id, Some(opened_ids))).await;
+            let _ = lease.return_completion.set(());
+        } else {
+            tokio::time::sleep(RETENTION_TIME).await;
         }
         self.directories.retention_leases.lock().remove(&directory_id);
     }
@@ -68,8 +96,15 @@ impl Session {
     pub(super) async fn wait_for_deferred_opens(&self) {
         let leases = Vec::from_iter(self.directories.retention_leases.lock().values().flatten().cloned());
         for lease in leases {
-            drop(lease.write().await);
+            drop(lease.lock.write().await);
         }
+    }
+
+    /// Returns the present leases. If one ends with its session instead, each file of its directory counts as used.
+    pub(super) async fn return_retention_leases(&self) {
+        let leases = Vec::from_iter(self.directories.retention_leases.lock().values().flatten().cloned());
+        leases.iter().for_each(|lease| lease.return_request.notify_one());
+        join_all(leases.iter().map(|lease| lease.return_completion.wait())).await;
     }
 
     /// Returns all bytes of a small file, if a read lease covers it throughout the call.

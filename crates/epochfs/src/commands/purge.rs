@@ -9,7 +9,8 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, bail, ensure};
 use epochfs_client::metadata::{
-    InodeId, MIN_PURGE_PERIOD, PurgeLogPage, PurgePolicy, PurgeRecord, Timestamp, UnusedFile, UnusedPage,
+    InodeId, MAX_OWNER_RULE_COUNT, MIN_PURGE_PERIOD, PurgeLogPage, PurgePolicy, PurgeRecord, Timestamp, UnusedFile,
+    UnusedPage,
 };
 use epochfs_fuse::commands::{Command, CommandError, Query, send_command, send_query};
 use serde::Serialize;
@@ -28,7 +29,7 @@ pub fn parse_purge_period(text: &str) -> Result<PurgePeriod> {
         (text != "off").then(|| parse_duration(text).context("expected a period such as 30d, or `off`")).transpose()?;
     ensure!(
         period.is_none_or(|period| period >= MIN_PURGE_PERIOD),
-        "expected at least 2d, because an access time can be most of a day old"
+        "expected at least 2d, so that no file in daily use is removed"
     );
     Ok(PurgePeriod(period))
 }
@@ -37,6 +38,11 @@ pub fn set_purge_period(directory: &Path, PurgePeriod(period): PurgePeriod) -> R
     match send_command(directory, &Command::SetPurgeRule(period)) {
         Err(CommandError::Failed(error)) if error.kind() == ErrorKind::PermissionDenied => {
             bail!("only root and the owner of the directory may set its purge policy")
+        }
+        Err(CommandError::Failed(error)) if error.kind() == ErrorKind::StorageFull => {
+            bail!(
+                "a user can set a purge period on at most {MAX_OWNER_RULE_COUNT} directories; set one on their parent"
+            )
         }
         result => Ok(result?),
     }
@@ -105,8 +111,6 @@ struct Listing {
     bytes: u64,
     /// Number of directories that could not be examined.
     skipped_directory_count: u64,
-    /// Whether files were kept because the clocks of the metadata members disagree.
-    is_suspended: bool,
     #[serde(skip)]
     is_json: bool,
     #[serde(skip)]
@@ -164,16 +168,12 @@ impl PurgeArguments {
             file_count: 0,
             bytes: 0,
             skipped_directory_count: 0,
-            is_suspended: false,
             is_json: global.json,
             shows_times: self.log,
         };
         self.list_files(&mut listing).with_context(|| format!("cannot purge {}", format_path(&self.directory)))?;
         let action = if self.dry_run { "Would remove" } else { "Removed" };
         print_message(format_args!("{action} {} files with {}", listing.file_count, format_bytes(listing.bytes)));
-        if listing.is_suspended {
-            print_message("Purges are suspended, because the clocks of the metadata members differ by over an hour");
-        }
         global.print_result(&listing, |_| String::new())?;
         ensure!(listing.skipped_directory_count == 0, "{} directories were skipped", listing.skipped_directory_count);
         Ok(())
@@ -221,7 +221,6 @@ impl PurgeArguments {
         let (mut subdirectories, mut next_cookie) = (Vec::new(), Some(0));
         while let Some(cookie) = next_cookie {
             let page: UnusedPage = send_query(directory, Query::ListUnusedFiles(cookie))?;
-            listing.is_suspended |= page.is_suspended;
             if self.dry_run {
                 listing.add_files(path, page.files, None)?;
             } else if !page.files.is_empty() {

@@ -8,7 +8,6 @@ mod allocations;
 mod awaited_reports;
 mod backup;
 mod checkpoints;
-mod clock_checks;
 mod confirmation;
 mod data_loss;
 mod deferred_opens;
@@ -98,9 +97,7 @@ pub struct Leader {
     link_reports: LinkReports,
     load_reports: load_reports::LoadReports,
     tree_counts: tree_removals::TreeCounts,
-    access_collections: purge::AccessCollections,
-    /// Orders the commits of clock checks like their readings.
-    clock_check_lock: tokio::sync::Mutex<()>,
+    elapsed_clock: purge::ElapsedClock,
     wait_queries: checkpoints::WaitQueries,
     /// Is set until this leader has found that its namespace is not replaced.
     is_suspended: AtomicBool,
@@ -142,8 +139,7 @@ impl Leader {
             link_reports: LinkReports::default(),
             load_reports: Default::default(),
             tree_counts: Default::default(),
-            access_collections: Default::default(),
-            clock_check_lock: Default::default(),
+            elapsed_clock: Default::default(),
             wait_queries: Default::default(),
             is_suspended: AtomicBool::new(true),
             server_contacts: Default::default(),
@@ -167,7 +163,6 @@ impl Leader {
         };
         self.propose_small(Change::Configure { settings, name_hash: NameHash::new(get_random_u64()) }).await?;
         self.raise_stored_version().await?;
-        self.check_own_clock().await?;
         self.load_range_holders()?;
         self.inherit_retention_leases()?;
         let _publication = Publication(&self.service);
@@ -194,8 +189,7 @@ impl Leader {
             self.run_batched_truncations(),
             self.run_tree_removals(),
             self.run_purge_passes(),
-            self.run_access_collections(),
-            self.run_clock_checks(),
+            self.run_elapsed_time_commits(),
             self.run_quota_recounts(),
             self.sweep_claimed_files()
         )

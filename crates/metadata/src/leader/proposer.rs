@@ -117,7 +117,7 @@ impl Leader {
         }));
         self.service.metrics.batch_sizes.observe(changes.len() as f64);
         expect_more_events();
-        let command = Command { time: get_wall_time().into(), changes };
+        let command = Command { time: get_wall_time().into(), elapsed_time: self.get_elapsed_time(), changes };
         let results =
             self.service.raft.write_in_term(self.term, &command).await.map_err(|_| RequestError::NotLeader)?;
         let mut results = results.into_iter();

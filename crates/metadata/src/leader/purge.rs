@@ -1,17 +1,17 @@
-//! Passes over the trees that have a purge policy, and collects the sessions' reads before any removal.
+//! Measures the elapsed time, and passes over the trees that have a purge policy.
 
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use epochfs_protocol::metadata::{
-    CollectAccesses, InodeId, LeaderTime, ListUnusedFiles, MAX_PURGE_NAME_BYTES, Notification, PurgeBatch, UnusedPage,
+    InodeId, ListUnusedFiles, MAX_PURGE_NAME_BYTES, MetadataError, PurgeBatch, UnusedPage,
 };
-use epochfs_runtime::{Safeguard, get_boot_time, is_safeguard_enabled};
-use futures::future::{try_join, try_join_all};
-use tokio::sync::watch;
+use epochfs_runtime::{get_boot_time, get_wall_time};
+use epochfs_types::FeatureVersion;
 use tokio::time::{Instant, sleep};
 
 use super::{Leader, RequestError, RequestResult};
-use crate::state::{Change, SessionPhase};
+use crate::state::{Change, State, StateResult};
 
 /// Least time before a leader's first pass, and between two passes.
 const MIN_PASS_INTERVAL: Duration = Duration::from_secs(600);
@@ -20,76 +20,88 @@ const PAUSE_FACTOR: u32 = 10;
 const MAX_PASS_INTERVAL: Duration = Duration::from_secs(12 * 3600);
 /// The pause after each page, which leaves the state to the clients' requests.
 const PAGE_INTERVAL: Duration = Duration::from_millis(10);
-/// Files are removed only within this time of the end of a collection. Later reads are reported within a second anyway.
-const COLLECTION_LIFETIME: Duration = Duration::from_secs(10);
+/// Upper limit of the elapsed time that an idle leader's failure omits.
+const ELAPSED_TIME_COMMIT_INTERVAL: Duration = Duration::from_secs(60);
+const LEASE_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 
-/// The rounds in which every session reports its reads, and the members compare their clocks. Times are values of `CLOCK_BOOTTIME`.
-#[derive(Default)]
-pub struct AccessCollections {
-    /// A collection must start at this time or later.
-    requested_time: watch::Sender<Option<Duration>>,
-    /// The start and the end of the last one that has finished.
-    last_period: watch::Sender<Option<(Duration, Duration)>>,
-}
-
-impl AccessCollections {
-    async fn wait_for_collection(
-        &self,
-        min_start_time: Duration,
-        is_sufficient: impl Fn((Duration, Duration)) -> bool,
-    ) {
-        if !self.last_period.borrow().is_some_and(&is_sufficient) && is_safeguard_enabled(Safeguard::AccessCollection) {
-            self.requested_time.send_modify(|time| *time = Some(min_start_time).max(*time));
-            let mut receiver = self.last_period.subscribe();
-            receiver.wait_for(|period| period.is_some_and(&is_sufficient)).await.map(drop).expect("self is the sender");
-        }
-    }
-}
+/// The state's elapsed time and `CLOCK_BOOTTIME`, when this leader first found feature version 5.
+pub type ElapsedClock = OnceLock<(Duration, Duration)>;
 
 impl Leader {
-    pub(super) async fn run_access_collections(&self) -> RequestResult<()> {
-        let AccessCollections { requested_time, last_period } = &self.access_collections;
-        let mut receiver = requested_time.subscribe();
+    /// Returns the value of `Command::elapsed_time`. The state must not be locked.
+    pub(super) fn get_elapsed_time(&self) -> Duration {
+        let (start_time, start_boot_time) = match self.elapsed_clock.get() {
+            Some(origin) => *origin,
+            None if self.get_feature_version() < FeatureVersion::V5 => return Duration::ZERO,
+            None => {
+                let start_time = self.service.raft.get_state().read_state().get_elapsed_time();
+                *self.elapsed_clock.get_or_init(|| (start_time, get_boot_time()))
+            }
+        };
+        start_time + get_boot_time().saturating_sub(start_boot_time)
+    }
+
+    pub(super) async fn run_elapsed_time_commits(&self) -> RequestResult<()> {
         loop {
-            let last_start_time = last_period.borrow().map(|(start_time, _)| start_time);
-            receiver.wait_for(|time| *time > last_start_time).await.map(drop).expect("self is the sender");
-            let start_time = get_boot_time();
-            let sessions =
-                self.query_state(|state| Ok(Vec::from_iter(state.list_sessions(SessionPhase::Active)))).await?;
-            let build_notification = |query_id| Notification::ReportAccesses { query_id };
-            let request_report = |(id, _)| self.request_report(id, build_notification, self.wait_for_session_end(id));
-            try_join(try_join_all(sessions.into_iter().map(request_report)), self.check_clocks()).await?;
-            last_period.send_replace(Some((start_time, get_boot_time())));
+            sleep(ELAPSED_TIME_COMMIT_INTERVAL).await;
+            if self.read_state(|state| Ok(state.is_recording_uses()))? {
+                self.propose_small(Change::RecordElapsedTime).await?;
+            }
         }
     }
 
-    /// The first request only returns the time, so that its repetitions wait for the same collection.
-    pub async fn collect_accesses(&self, CollectAccesses(time): CollectAccesses) -> RequestResult<Option<LeaderTime>> {
-        let now = self.get_leader_time();
-        let Some(time) = time.filter(|time| time.term == now.term && time.boot_time <= now.boot_time) else {
-            return Ok(Some(now));
-        };
-        self.access_collections
-            .wait_for_collection(time.boot_time, |(start_time, _)| start_time >= time.boot_time)
-            .await;
-        Ok(None)
+    /// Refuses a purge before feature version 5, under which the members would remove files by wall clocks alone.
+    pub(super) fn check_purge_version(&self) -> Result<(), MetadataError> {
+        if self.get_feature_version() < FeatureVersion::V5 {
+            return Err(MetadataError::Invalid("purges are paused until `epochfs upgrade finish`".to_owned()));
+        }
+        Ok(())
     }
 
-    /// Returns once this leader has the reads from before a recent moment.
-    pub(super) async fn wait_for_recent_accesses(&self) {
-        let now = get_boot_time();
-        self.access_collections.wait_for_collection(now, |(_, end_time)| end_time + COLLECTION_LIFETIME > now).await;
+    /// Returns once the state has each use of the files of `directory_id`, whose read leases must stay recalled.
+    pub(super) async fn wait_for_deferred_opens(&self, directory_id: InodeId) -> RequestResult<()> {
+        while self.read_state(|state| Ok(state.may_have_unrecorded_uses(directory_id)))? {
+            sleep(LEASE_CHECK_INTERVAL).await;
+        }
+        Ok(())
+    }
+
+    /// Removes those of `opened_ids` whose use would not change the state. Many nodes of a job open the same files.
+    pub(super) fn filter_opened_files(&self, opened_ids: &mut Vec<InodeId>) {
+        if self.read_state(|state| Ok(state.is_recording_uses())) == Ok(false) {
+            return opened_ids.clear();
+        }
+        let elapsed_time = self.get_elapsed_time();
+        opened_ids.retain(|id| self.read_state(|state| state.is_use_unrecorded(*id, elapsed_time)).unwrap_or(true));
+    }
+
+    fn build_listing(&self, request: &ListUnusedFiles) -> impl FnOnce(&State) -> StateResult<UnusedPage> {
+        let elapsed_time = self.get_elapsed_time();
+        move |state| state.list_unused_files(request, get_wall_time().into(), elapsed_time)
     }
 
     pub async fn list_unused_files(&self, request: ListUnusedFiles) -> RequestResult<UnusedPage> {
-        self.query_state(|state| state.list_unused_files(&request)).await
+        self.check_purge_version()?;
+        let directory_id = request.directory_id;
+        self.confirm_leadership().await?;
+        let list_files = self.build_listing(&request);
+        let (page, is_outdated) =
+            self.read_state(|state| Ok((list_files(state)?, state.may_have_unrecorded_uses(directory_id))))?;
+        if page.files.is_empty() || !is_outdated {
+            return Ok(page);
+        }
+        let _ticket = self.recall_directories(&[directory_id]).await;
+        self.wait_for_deferred_opens(directory_id).await?;
+        self.query_state(self.build_listing(&request)).await
     }
 
     pub(super) async fn run_purge_passes(&self) -> RequestResult<()> {
         let mut interval = MIN_PASS_INTERVAL;
         loop {
             sleep(interval).await;
-            self.check_clocks().await?;
+            if self.check_purge_version().is_err() {
+                continue;
+            }
             let (start_time, mut previous_id) = (Instant::now(), InodeId(0));
             while let Some((root_id, is_outermost)) =
                 self.read_state(|state| state.find_next_purge_root(previous_id))?
@@ -123,15 +135,15 @@ impl Leader {
 
     async fn purge_page(&self, request: ListUnusedFiles) -> RequestResult<UnusedPage> {
         let directory_id = request.directory_id;
-        let page = self.read_state(|state| state.list_unused_files(&request))?;
+        let page = self.read_state(self.build_listing(&request))?;
         if !page.files.is_empty() {
-            self.wait_for_recent_accesses().await;
             let batch = PurgeBatch {
                 directory_id,
                 user: None,
                 names: page.files.iter().map(|file| file.name.clone()).collect(),
             };
             let ticket = self.recall_directories(&[directory_id]).await;
+            self.wait_for_deferred_opens(directory_id).await?;
             self.propose_with_ticket(Change::PurgeFiles(Box::new(batch)), 2 * MAX_PURGE_NAME_BYTES, Some(ticket), None)
                 .await?;
         }

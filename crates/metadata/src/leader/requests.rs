@@ -43,7 +43,7 @@ impl Leader {
             Operation::SetQuota { directory_id, ref changes, ref mut has_space } => {
                 (*has_space, grant) = self.request_reservation(directory_id, changes.reserved_bytes).await?;
             }
-            Operation::PurgeFiles(_) => self.wait_for_recent_accesses().await,
+            Operation::PurgeFiles(_) => self.check_purge_version()?,
             Operation::Allocate(ref mut allocation) => {
                 grant = self.request_grant(Allocate::clone(allocation)).await?;
                 // A refusal goes through the log too, because an earlier attempt may have taken effect.
@@ -54,6 +54,9 @@ impl Leader {
         let is_link = matches!(request.operation, Operation::Link { .. });
         let ticket = self.begin_change(&request)?;
         self.resolve_conflicts(|| self.find_conflict(&request, &ticket).map_or(Ok(()), Err)).await;
+        if let Operation::PurgeFiles(batch) = &request.operation {
+            self.wait_for_deferred_opens(batch.directory_id).await?;
+        }
         let priority_permit = self.acquire_priority_permit(&request.operation).await;
         // The queue of proposals is fair, so no later request can overtake this one from here on.
         self.check_deadline(deadline)?;
@@ -106,6 +109,9 @@ impl Leader {
 
     /// A refusal for lack of space goes through the log too, because an earlier attempt may have taken effect.
     pub(super) fn create_change(&self, mut request: Mutate, end_offset: Option<EndOffset>) -> Change {
+        if let Operation::ReturnRetentionLease(_, Some(opened_ids)) = &mut request.operation {
+            self.filter_opened_files(opened_ids);
+        }
         if end_offset.is_some() || !self.service.raft.is_full() {
             return Change::Mutate { request, end_offset };
         }

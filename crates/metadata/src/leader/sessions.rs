@@ -6,7 +6,7 @@ use epochfs_protocol::metadata::{
     ATTEMPT_TIMEOUT, ClientStatus, CloseSession, EvictClient, MAX_WAIT, MetadataError, NotificationCursor, OpenSession,
     PollSession, SessionGrant, SessionRenewal,
 };
-use epochfs_runtime::record_coverage;
+use epochfs_runtime::{get_wall_time, record_coverage};
 use futures::future::try_join_all;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -38,7 +38,7 @@ impl Leader {
         Ok(SessionGrant {
             session_id,
             timeout,
-            service_time: self.get_service_time(),
+            service_time: get_wall_time().into(),
             feature_version: self.get_feature_version(),
             cursor: NotificationCursor { leader_id: self.notifier.leader_id, sequence: 0 },
             leader_time: self.get_leader_time(),
@@ -71,7 +71,7 @@ impl Leader {
         Ok(SessionRenewal {
             notifications,
             cursor,
-            service_time: self.get_service_time(),
+            service_time: get_wall_time().into(),
             wait_time,
             minimum_epoch,
             feature_version: self.get_feature_version(),

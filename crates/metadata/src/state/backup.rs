@@ -277,7 +277,7 @@ impl State {
         let next_index = (!matches!(content, Content::End)).then_some(index + 1);
         match content {
             Content::Start { name_hash, last_id } => self.start_restore(name_hash, last_id)?,
-            Content::Records(records) => records.into_iter().for_each(|record| self.restore_record(record)),
+            Content::Records(records) => records.into_iter().try_for_each(|record| self.restore_record(record))?,
             Content::End => self.finish_quota_restore(),
         }
         self.header.restore = Some(Restore { backup_id, next_index });
@@ -304,10 +304,11 @@ impl State {
         Ok(())
     }
 
-    fn restore_record(&mut self, record: Record) {
+    fn restore_record(&mut self, record: Record) -> StateResult<()> {
         let (inode_id, mut inode, extended_attributes) = match record {
             Record::Bucket { directory_id, hash, entries } => {
-                return self.rows.put(RowKind::Bucket.get_key(directory_id.0, hash), &entries);
+                self.rows.put(RowKind::Bucket.get_key(directory_id.0, hash), &entries);
+                return Ok(());
             }
             Record::Inode { inode_id, inode, extended_attributes, detached_tree, quota } => {
                 quota.into_iter().for_each(|quota| self.restore_quota(inode_id, *quota));
@@ -330,7 +331,8 @@ impl State {
         }
         self.header.inode_count += u64::from(inode_id != InodeId::ROOT);
         self.restore_protection(inode_id, &inode);
-        self.restore_purge_policy(inode_id, &mut inode);
+        self.restore_purge_policy(inode_id, &mut inode)?;
         self.put_new_inode(inode_id, &inode);
+        Ok(())
     }
 }

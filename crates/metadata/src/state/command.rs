@@ -17,6 +17,9 @@ use super::{NameHash, Part};
 pub struct Command {
     /// The leader's wall time.
     pub time: Timestamp,
+    /// The sum of the leaders' terms since feature version 5, by their monotonic clocks. It omits outages.
+    #[serde(with = "epochfs_types::since_v5")]
+    pub elapsed_time: Duration,
     pub changes: Vec<Change>,
 }
 
@@ -106,8 +109,8 @@ pub enum Change {
     PurgeFiles(Box<epochfs_protocol::metadata::PurgeBatch>),
     /// A session's `Close` requests without a commit, each as a file and a handle. It needs feature version 4.
     ReleaseHandles(SessionId, Vec<(InodeId, RequestId)>),
-    /// The time on which the members' clocks agree, or `None` if they do not. It needs feature version 4.
-    RecordClockCheck(Option<Timestamp>),
+    /// Changes nothing, so that an idle service stores [`Command::elapsed_time`]. It needs feature version 5.
+    RecordElapsedTime,
 }
 
 /// The leader's options that affect the results of changes.
@@ -160,8 +163,6 @@ pub enum Topic {
     EndedSessions,
     /// The entries of a directory must be assigned to its quota.
     QuotaRecounts,
-    /// Purges wait for a check of the members' clocks.
-    PurgeClock,
 }
 
 /// A consequence of a [`Change`] for the leader. A new leader derives the outstanding ones from the state.

@@ -493,6 +493,8 @@ impl State {
         if !file.holders.is_empty() {
             return Ok(());
         }
+        self.record_use(inode_id)?;
+        let file = &self.open_files[&inode_id];
         let (inode, status) = (file.may_lack_name.then(|| self.get_inode(inode_id)).transpose()?, file.status);
         let deleted_inode = inode.filter(|inode| inode.link_count == 0 && !self.is_retained(inode_id));
         if deleted_inode.is_none() && status.needs_repair() {

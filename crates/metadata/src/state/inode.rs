@@ -1,5 +1,7 @@
 //! The stored form of an inode.
 
+use std::time::Duration;
+
 use epochfs_protocol::metadata::{
     Allocation, Attributes, Contents, FileType, InodeAcls, InodeId, MetadataError, Name, Permissions, Policy, Priority,
     Timestamp,
@@ -45,6 +47,9 @@ pub struct Inode {
     /// The directory whose quota counts this inode. Only [`State::assign_quota`] changes it.
     #[serde(with = "epochfs_types::since_v4")]
     pub quota_id: Option<InodeId>,
+    /// An upper bound of the elapsed time of a file's last use. That of a directory applies to each of its files.
+    #[serde(with = "epochfs_types::since_v5")]
+    pub used_until: Duration,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -112,6 +117,7 @@ impl Inode {
             seal: None,
             purge_policy: None,
             quota_id: None,
+            used_until: Duration::ZERO,
         }
     }
 
@@ -193,7 +199,7 @@ impl State {
         } else if inode.link_count == 0 {
             self.open_files.entry(inode_id).and_modify(|file| file.may_lack_name = true);
         }
-        self.rows.put(get_inode_key(inode_id), inode);
+        self.rows.put(get_inode_key(inode_id), self.record_use_by_change(inode).as_ref().unwrap_or(inode));
     }
 
     pub(super) fn store_changed_directories(&mut self) {

@@ -62,6 +62,8 @@ pub enum RowKind {
     PurgeRoot = 36,
     /// Position in the log, 0: `PurgeRecord`.
     PurgeRecord = 37,
+    /// User, 0: the number of that owner's rules with a period, of those that were set since feature version 5.
+    PurgeRuleCount = 38,
 }
 
 impl RowKind {

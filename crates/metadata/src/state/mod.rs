@@ -17,6 +17,7 @@ mod data_loss;
 mod deletion;
 mod detached_trees;
 mod directory;
+mod file_uses;
 mod handles;
 mod holder_index;
 mod immutability;
@@ -30,7 +31,6 @@ mod permissions;
 mod policies;
 mod prefetch;
 mod purge;
-mod purge_clock;
 mod purge_log;
 mod queries;
 mod quotas;
@@ -50,6 +50,7 @@ mod unreported_writes;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::time::Duration;
 
 pub use allocations::AllocationPlan;
 use allocations::AllocationTotals;
@@ -66,7 +67,6 @@ use keys::HEADER_KEY;
 pub use mutation::check_request_limits;
 use open_file::OpenFile;
 use prefetch::PREFETCHED_CHANGE_COUNT;
-pub use purge_clock::is_behind;
 pub use repairs::Repair;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -155,6 +155,9 @@ struct Header {
     seal_count: u64,
     #[serde(with = "epochfs_types::since_v4")]
     purge: purge::PurgeTotals,
+    /// The highest `Command::elapsed_time`.
+    #[serde(with = "epochfs_types::since_v5")]
+    elapsed_time: Duration,
 }
 
 /// The namespace, the sessions, and their handles and locks.
@@ -206,7 +209,9 @@ impl State {
     /// Applies `command`, and returns one result for each of its changes.
     pub fn apply_command(&mut self, command: Command) -> Result<Vec<ChangeResult>, StateError> {
         self.now = command.time;
-        self.observe_command_time();
+        if self.header.feature_version >= FeatureVersion::V5 {
+            self.header.elapsed_time = self.header.elapsed_time.max(command.elapsed_time);
+        }
         let (mut results, mut changes) = (Vec::with_capacity(command.changes.len()), command.changes.into_iter());
         while !changes.as_slice().is_empty() {
             self.prefetch_changes(&changes.as_slice()[..changes.len().min(PREFETCHED_CHANGE_COUNT)]);
@@ -288,7 +293,7 @@ impl State {
             Change::ReattachTree(root_id) => self.reattach_tree(root_id)?,
             Change::CountQuotas => self.continue_recounts(),
             Change::PurgeFiles(batch) => self.purge_files(&batch)?,
-            Change::RecordClockCheck(time) => self.record_clock_check(time),
+            Change::RecordElapsedTime => {}
             Change::ReleaseHandles(session_id, handles) => self.release_handles(session_id, &handles)?,
             Change::RetireDataIds => self.header.last_retired_id = self.header.last_id,
             Change::CommitEndOffset { inode_id, end_offset } => self.commit_end_offset(inode_id, end_offset)?,

@@ -79,6 +79,7 @@ pub fn check_request_limits(request: &Mutate) -> Result<usize, MetadataError> {
         Operation::PurgeFiles(batch) => {
             super::purge::check_batch_limits(batch)? + check_user_limits(batch.user.as_ref())?
         }
+        Operation::ReturnRetentionLease(_, Some(opened_ids)) => super::file_uses::check_opened_ids(opened_ids)?,
         Operation::Deallocate { range, .. } => check_ranges(range, &[])?,
         Operation::SetAttributes { acl_change: Some(change), .. } => match &change.acl {
             Some(acl) => acl.check_entries().map(|()| acl.encode_xattr().len())?,
@@ -236,7 +237,10 @@ impl State {
                 Ok(Outcome::Done)
             }
             Operation::AcquireRetentionLease(inode_id) => finish(self.acquire_retention_lease(inode_id, session_id)),
-            Operation::ReturnRetentionLease(inode_id) => finish(self.return_retention_lease(inode_id, session_id)),
+            Operation::ReturnRetentionLease(inode_id, opened_ids) => {
+                self.record_deferred_opens(inode_id, session_id, opened_ids)?;
+                finish(self.return_retention_lease(inode_id, session_id))
+            }
             Operation::CancelLock { inode_id, lock_request_id } => {
                 self.cancel_lock(inode_id, session_id, lock_request_id).map(Outcome::Lock)
             }

@@ -199,7 +199,7 @@ impl State {
         self.rows.remove(get_inode_key(inode_id));
         self.header.inode_count -= 1;
         self.forget_protection(inode_id, inode);
-        self.index_purge_root(inode_id, inode.purge_policy.as_deref(), None);
+        self.index_purge_root(inode_id, inode.purge_policy.as_deref(), None)?;
         if inode.has_extended_attributes {
             self.rows.remove(get_extended_attributes_key(inode_id));
         }

@@ -37,7 +37,7 @@ impl State {
         Ok(())
     }
 
-    fn has_retention_lease(&self, directory_id: InodeId) -> bool {
+    pub(super) fn has_retention_lease(&self, directory_id: InodeId) -> bool {
         self.retention.leases.range(get_pairs(directory_id)).next().is_some()
     }
 

@@ -175,6 +175,7 @@ impl State {
     fn release_files(&mut self, session_id: SessionId, eviction_epoch: Option<Epoch>) -> StateResult<()> {
         self.release_removal_leases(session_id);
         self.release_credits(session_id);
+        self.record_unreported_opens(session_id)?;
         self.release_retention_leases(session_id)?;
         for inode_id in self.sessions[&session_id].open_files.clone() {
             if let Some(epoch) = eviction_epoch {

@@ -147,7 +147,7 @@ impl Operation {
             | Self::CancelLock { .. }
             | Self::CopyLocks { .. }
             | Self::AcquireRetentionLease(_)
-            | Self::ReturnRetentionLease(_)
+            | Self::ReturnRetentionLease(..)
             | Self::AcquireRemovalLease(_)
             | Self::CommitRemovals(_)
             | Self::ReturnRemovalLease(_) => Vec::new(),

@@ -260,8 +260,8 @@ pub enum Operation {
     ReturnRemovalLease(InodeId),
     /// Gives the session a retention lease of a directory, until it returns it or ends.
     AcquireRetentionLease(InodeId),
-    /// Ends a retention lease.
-    ReturnRetentionLease(InodeId),
+    /// Ends a retention lease, and names the files that were opened under it. With `None`, each file counts as used.
+    ReturnRetentionLease(InodeId, #[serde(with = "epochfs_types::since_v5")] Option<Vec<InodeId>>),
     /// Commits, and makes the session and its handles `Suspended`. It needs feature version 4.
     ///
     /// The client has stopped using the lease, and has saved its writes. It is never in flight together with another

@@ -13,7 +13,7 @@ crate::define_methods! {
     693, Client: ReadPurgeLog => MetadataResponse<PurgeLogPage>;
 }
 
-/// An access time can be most of a day older than the last read, so a shorter period could remove a file in daily use.
+/// A shorter period could remove a file in daily use.
 pub const MIN_PURGE_PERIOD: Duration = Duration::from_secs(2 * 24 * 3600);
 
 /// Upper limit of the entries in an [`UnusedPage`], and of the files in a [`PurgeBatch`].
@@ -22,6 +22,12 @@ pub const MAX_PURGE_ENTRY_COUNT: usize = 128;
 /// Upper limit of the bytes of their names, so that they fit into a reply of a mount.
 pub const MAX_PURGE_NAME_BYTES: usize = 6 << 10;
 
+/// Upper limit of the directories on which one user has a rule with a period. Root's rules have none.
+pub const MAX_OWNER_RULE_COUNT: u64 = 100_000;
+
+/// Upper limit of the files that are opened without a handle under one retention lease.
+pub const MAX_DEFERRED_OPEN_COUNT: usize = 4096;
+
 /// One directory's setting.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PurgeRule {
@@ -29,6 +35,9 @@ pub struct PurgeRule {
     pub period: Option<Duration>,
     /// No file's age counts from before this time.
     pub start_time: Timestamp,
+    /// The service's elapsed time at `start_time`.
+    #[serde(default, with = "epochfs_types::since_v5")]
+    pub start_elapsed_time: Duration,
 }
 
 /// The rules of a directory. A file is removed if either says so.
@@ -40,6 +49,9 @@ pub struct PurgePolicy {
     pub owner_rule: Option<(u32, PurgeRule)>,
     /// When the directory or one above it moved under other rules, or was restored. No age counts from before it.
     pub arrival_time: Timestamp,
+    /// The service's elapsed time at `arrival_time`.
+    #[serde(default, with = "epochfs_types::since_v5")]
+    pub arrival_elapsed_time: Duration,
 }
 
 /// Returns the nearest rule of each kind.
@@ -49,7 +61,9 @@ pub struct GetPurgePolicy {
     pub directory_id: InodeId,
 }
 
-/// Has every session report its reads so far. It returns a time, with which it must be repeated until it returns `None`.
+/// Makes a leader of release `c66a8388` have every session report its reads. Later leaders return `None` at once.
+///
+/// It returns a time, with which it must be repeated until it returns `None`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CollectAccesses(pub Option<LeaderTime>);
 
@@ -90,8 +104,6 @@ pub struct UnusedPage {
     pub next_cookie: Option<u64>,
     /// The position of the next record of the log.
     pub log_position: u64,
-    /// Whether no file is listed because the clocks of the metadata members disagree.
-    pub is_suspended: bool,
 }
 
 /// Removes those of some files that are still unused, and logs them.

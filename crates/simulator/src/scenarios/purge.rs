@@ -41,12 +41,13 @@ async fn write_file(client: &Client, index: usize) -> Result<(), Error> {
     file.close().await
 }
 
-/// Lets `duration` pass on all wall clocks.
+/// Lets `duration` pass on all wall clocks, and in the elapsed time of the metadata service.
 async fn skip_time(cluster: &Cluster, duration: Duration) {
     sleep(RENEWAL_TIME).await;
     for node in cluster.list_nodes(&[NodeKind::Metadata, NodeKind::Client]) {
         node.machine.advance_wall_clock(duration);
     }
+    cluster.list_nodes(&[NodeKind::Metadata]).iter().for_each(|node| node.machine.advance_boot_clock(duration));
     sleep(RENEWAL_TIME).await;
 }
 
@@ -59,7 +60,6 @@ async fn create_tree(client: Client) -> Result<InodeId, Error> {
 }
 
 async fn purge_tree(client: Client, directory_id: InodeId) -> Result<(), Error> {
-    client.collect_accesses().await?;
     let page = client.list_unused_files(ListUnusedFiles { directory_id, user: None, after_cookie: 0 }).await?;
     client
         .purge_files(PurgeBatch {
@@ -88,7 +88,9 @@ pub(super) async fn purge_beside_readers(injector: Arc<Injector>) {
     let read_count = world.draw_value(1..FILE_COUNT - 1);
     let open_file = run_without_error(&reader, |client| async move {
         let file = client.open_path(&get_path(read_count), OpenOptions::READ).await?;
-        for index in 0..read_count {
+        // The later opens have a retention lease.
+        client.list_path(TREE_PATH).await?;
+        for index in [0; 8].into_iter().chain(1..read_count) {
             read_file(&client, index).await?;
         }
         Ok(file)
@@ -120,13 +122,13 @@ pub(super) async fn purge_beside_readers(injector: Arc<Injector>) {
     .await;
 }
 
-/// One or two members have a clock that is ahead or behind for a while. No used file is removed, and later every file is.
+/// Some or all members have a clock that is ahead or behind for a while. No used file is removed, and later every file is.
 pub(super) async fn purge_with_wrong_clocks(injector: Arc<Injector>) {
     const MAX_ERROR: Duration = Duration::from_secs(20 * MIN_PURGE_PERIOD.as_secs());
     let (cluster, world) = (&injector.cluster, &injector.cluster.world);
     let [user, purger] = world.take_items(cluster.list_nodes(&[NodeKind::Client]));
     let members = cluster.list_nodes(&[NodeKind::Metadata]);
-    let wrong_members = &world.take_items::<_, 2>(members.clone())[..world.draw_value(1..=2)];
+    let wrong_members = &world.take_items::<_, 3>(members.clone())[..world.draw_value(1..=3)];
     skip_time(cluster, MAX_ERROR).await;
     let mut early_directory_id = None;
     if world.draw_bool(0.8) {
@@ -134,8 +136,6 @@ pub(super) async fn purge_with_wrong_clocks(injector: Arc<Injector>) {
         // A second read of a file leaves its access time, if the reader's time is close to it.
         run_without_error(&user, |client| async move { read_file(&client, 0).await }).await;
         skip_time(cluster, 2 * MIN_PURGE_PERIOD).await;
-        // A period that really passes has checks of the clocks.
-        run_without_error(&purger, |client| async move { client.collect_accesses().await }).await;
     }
 
     let (is_ahead, error) = (world.draw_bool(0.5), world.draw_value(MIN_PURGE_PERIOD..MAX_ERROR));
@@ -146,7 +146,7 @@ pub(super) async fn purge_with_wrong_clocks(injector: Arc<Injector>) {
         })
     };
     step_clocks(is_ahead);
-    if wrong_members.len() <= members.len() / 2 && world.draw_bool(0.3) {
+    if world.draw_bool(0.3) {
         injector.power_off_nodes(&members, Duration::ZERO).await;
     }
     sleep(world.draw_value(Duration::ZERO..2 * RENEWAL_TIME)).await;
@@ -179,7 +179,7 @@ pub(super) async fn purge_with_wrong_clocks(injector: Arc<Injector>) {
     }
 
     skip_time(cluster, 2 * MAX_ERROR).await;
-    assert_eq!(list_remaining_names().await.len(), 0, "unused files remain after the clocks agree again");
+    assert_eq!(list_remaining_names().await.len(), 0, "unused files remain after the clocks are right again");
     run_without_error(
         &user,
         |client| async move { client.remove_tree(InodeId::ROOT, &TREE_PATH.as_bytes()[1..]).await },

@@ -156,6 +156,11 @@ impl Machine {
         self.conditions.lock().wall_clock_offset += step;
     }
 
+    /// Moves the boot clock forward by `step`.
+    pub fn advance_boot_clock(&self, step: Duration) {
+        self.conditions.lock().boot_clock_offset += step;
+    }
+
     /// Moves the wall clock back by `step`, which earlier steps forward must cover.
     pub fn rewind_wall_clock(&self, step: Duration) {
         self.conditions.lock().wall_clock_offset -= step;

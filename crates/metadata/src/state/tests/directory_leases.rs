@@ -36,7 +36,7 @@ fn file_that_left_a_directory_is_deleted_with_its_last_retention_lease() {
     let (source, target) = (build_entry(ROOT, "file"), build_entry(other.inode_id, "file"));
     let rename =
         Operation::Rename { source, target: target.clone(), mode: RenameMode::Replace, user: None, replaced_id: None };
-    for operation in [rename, Operation::Unlink(target, None), Operation::ReturnRetentionLease(ROOT)] {
+    for operation in [rename, Operation::Unlink(target, None), Operation::ReturnRetentionLease(ROOT, None)] {
         fixture.mutate(session_ids[0], operation).unwrap();
     }
     fixture.close_file(handle, None);
@@ -59,6 +59,6 @@ fn moved_file_is_not_opened_for_writing_by_name_beside_a_retention_lease() {
     fixture.mutate(writer_id, rename).unwrap();
     let open = Operation::OpenEntry { entry, create: None, is_exclusive: false, access: Access::Write };
     assert_eq!(fixture.mutate(writer_id, open.clone()), Err(MetadataError::LeaseHeld));
-    fixture.mutate(handle.session_id, Operation::ReturnRetentionLease(ROOT)).unwrap();
+    fixture.mutate(handle.session_id, Operation::ReturnRetentionLease(ROOT, None)).unwrap();
     assert!(matches!(fixture.mutate(writer_id, open), Ok(Outcome::Opened(_))));
 }

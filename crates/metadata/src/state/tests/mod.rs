@@ -79,6 +79,7 @@ struct Fixture {
     events: Vec<Event>,
     commands: Vec<Command>,
     time: Timestamp,
+    elapsed_time: Duration,
     last_request_id: RequestId,
 }
 
@@ -98,8 +99,15 @@ impl Fixture {
 
     fn format(time: Timestamp, name_hash: NameHash) -> Self {
         let (state, database) = (State::default(), create_database());
-        let mut fixture =
-            Self { state, database, events: Vec::new(), commands: Vec::new(), time, last_request_id: RequestId(0) };
+        let mut fixture = Self {
+            state,
+            database,
+            events: Vec::new(),
+            commands: Vec::new(),
+            time,
+            elapsed_time: Duration::ZERO,
+            last_request_id: RequestId(0),
+        };
         fixture.configure(1000, name_hash);
         fixture
     }
@@ -115,7 +123,7 @@ impl Fixture {
 
     fn apply_all(&mut self, changes: Vec<Change>) -> Vec<ChangeResult> {
         self.time.0 += 1000;
-        let command = Command { time: self.time, changes };
+        let command = Command { time: self.time, elapsed_time: self.elapsed_time, changes };
         self.commands.push(command.clone());
         let results = self.state.apply_command(command.clone()).unwrap();
         self.events = self.state.take_events();

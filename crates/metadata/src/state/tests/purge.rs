@@ -2,18 +2,18 @@
 
 use super::paths::*;
 use super::*;
+use crate::state::purge::OWNER_RULE_LIMIT;
 
 const DAY: Duration = Duration::from_secs(86_400);
 
 impl Namespace {
     fn advance_days(&mut self, day_count: u32) {
-        self.confirm_time();
-        self.fixture.time.0 += (day_count * DAY).as_nanos() as i64;
-        self.confirm_time();
+        self.shift_wall_clock(day_count.into());
+        self.fixture.elapsed_time += day_count * DAY;
     }
 
-    fn confirm_time(&mut self) {
-        self.fixture.apply(Change::RecordClockCheck(Some(self.fixture.time))).unwrap();
+    fn shift_wall_clock(&mut self, day_count: i64) {
+        self.fixture.time.0 += day_count * DAY.as_nanos() as i64;
     }
 
     fn set_period(
@@ -28,7 +28,12 @@ impl Namespace {
 
     fn list_unused(&self, path: &str, user: Option<User>) -> Vec<String> {
         let request = ListUnusedFiles { directory_id: self.resolve_path(path).unwrap(), user, after_cookie: 0 };
-        let files = self.fixture.state.list_unused_files(&request).unwrap().files;
+        let files = self
+            .fixture
+            .state
+            .list_unused_files(&request, self.fixture.time.get_next(), self.fixture.elapsed_time)
+            .unwrap()
+            .files;
         let mut names = Vec::from_iter(files.into_iter().map(|file| String::from_utf8(file.name).unwrap()));
         names.sort();
         names
@@ -148,34 +153,83 @@ fn owner_purges_only_own_files_and_cannot_lengthen_the_period_of_root() {
 }
 
 #[test]
-fn wrong_clock_of_the_leader_removes_no_used_file() {
+fn no_clock_shortens_a_period() {
     let mut namespace = Namespace::new(FeatureVersion::LATEST);
-    let shift_clock =
-        |namespace: &mut Namespace, day_count: i64| namespace.fixture.time.0 += day_count * DAY.as_nanos() as i64;
     namespace.advance_days(100);
-    // The first rule is stamped by a clock that is behind.
-    shift_clock(&mut namespace, -50);
-    namespace.create_paths(["/old"]);
+    namespace.create_paths(["/s/", "/s/old", "/s/read", "/s/renamed", "/moved/", "/moved/file", "/t/", "/t/file"]);
+    namespace.set_period("/s", None, Some(2)).unwrap();
+    namespace.shift_wall_clock(10);
+    namespace.purge_names("/s", &["old"]);
+    assert_eq!(namespace.list_unused("/s", None), [""; 0], "the wall clock is ahead");
+    namespace.shift_wall_clock(-10);
+    namespace.fixture.elapsed_time += 5 * DAY;
+    assert_eq!(namespace.list_unused("/s", None), [""; 0], "the monotonic clock has jumped");
+
+    // Five days have passed, and the wall clock is behind by as much.
+    namespace.create_paths(["/s/new"]);
+    let handle = namespace.open_path("/s/read", Access::Read).unwrap();
+    namespace.fixture.close_file(handle, None);
+    namespace.rename("/s/renamed", "/s/other");
+    namespace.rename("/moved", "/s/moved");
+    namespace.set_period("/t", None, Some(2)).unwrap();
+    namespace.shift_wall_clock(5);
+    let list_all =
+        |namespace: &Namespace| ["/s", "/s/moved", "/t"].map(|path| namespace.list_unused(path, None)).concat();
+    assert_eq!(list_all(&namespace), ["old"]);
+    namespace.advance_days(3);
+    assert_eq!(list_all(&namespace), ["new", "old", "other", "read", "file", "file"]);
+}
+
+#[test]
+fn each_open_is_a_use_without_the_report_of_a_read() {
+    let mut namespace = Namespace::new(FeatureVersion::LATEST);
+    let [named_id, opened_id, _, evicted_id, linked_id, ..] =
+        namespace.create_paths(["/s/", "/s/opened", "/s/old", "/t/", "/t/file", "/s/held"]);
+    namespace.link(linked_id, "/s/link");
     namespace.set_period("/", None, Some(2)).unwrap();
-    shift_clock(&mut namespace, 50);
-    namespace.confirm_time();
-    assert_eq!(namespace.list_unused("/", None), [""; 0]);
+    namespace.open_path("/s/held", Access::Read).unwrap();
+    namespace.advance_days(3);
+    namespace.mutate(Operation::AcquireRetentionLease(named_id)).unwrap();
+    namespace.mutate(Operation::AcquireRetentionLease(evicted_id)).unwrap();
+    namespace.purge_names("/s", &["opened"]);
+    namespace.mutate(Operation::ReturnRetentionLease(named_id, Some(vec![opened_id]))).unwrap();
+    namespace.purge_names("/s", &["link"]);
+    namespace.fixture.evict_session(namespace.session_id, Epoch(1));
+    assert_eq!(namespace.list_files().len(), 5, "a file was removed under a retention lease");
+    assert_eq!(["/s", "/t"].map(|path| namespace.list_unused(path, None)).concat(), ["old"]);
+    namespace.advance_days(3);
+    assert_eq!(namespace.list_unused("/s", None), ["held", "link", "old", "opened"]);
+}
 
-    shift_clock(&mut namespace, 10);
-    namespace.purge_names("/", &["old"]);
-    assert_eq!(Vec::from_iter(namespace.list_files()), ["/old"], "a command's own time counts");
-    namespace.confirm_time();
-    assert_eq!(namespace.list_unused("/", None), ["old"]);
-
-    // The clock steps back and returns between two checks.
-    shift_clock(&mut namespace, -5);
-    namespace.create_paths(["/new"]);
-    shift_clock(&mut namespace, 5);
+#[test]
+fn upgrade_starts_each_period_again() {
+    let mut namespace = Namespace::new(FeatureVersion::V4);
+    namespace.create_paths(["/file"]);
+    namespace.set_period("/", None, Some(2)).unwrap();
+    namespace.shift_wall_clock(10);
+    namespace.fixture.apply(Change::RaiseFeatureVersion(FeatureVersion::V5)).unwrap();
+    namespace.advance_days(1);
     assert_eq!(namespace.list_unused("/", None), [""; 0]);
     namespace.advance_days(1);
-    assert_eq!(namespace.list_unused("/", None), ["old"]);
-    namespace.advance_days(2);
-    assert_eq!(namespace.list_unused("/", None), ["new", "old"]);
+    assert_eq!(namespace.list_unused("/", None), ["file"]);
+}
+
+#[test]
+fn rules_of_one_owner_leave_room_for_those_of_others() {
+    let mut namespace = Namespace::new(FeatureVersion::LATEST);
+    for path in (0..OWNER_RULE_LIMIT).map(|index| format!("/{index}/")) {
+        namespace.create_paths([&path]);
+        namespace.set_period(&path, Some(USER_ID), Some(2)).unwrap();
+    }
+    namespace.create_paths(["/own/"]);
+    namespace.create_as("/foreign/", OTHER_ID, 0o755);
+    assert_eq!(namespace.set_period("/own", Some(USER_ID), Some(2)), Err(MetadataError::NoSpace));
+    assert_eq!(namespace.restore_backup().set_period("/own", Some(USER_ID), Some(2)), Err(MetadataError::NoSpace));
+    for (path, owner_id) in [("/own", None), ("/foreign", Some(OTHER_ID)), ("/0", Some(USER_ID))] {
+        namespace.set_period(path, owner_id, Some(3)).unwrap();
+    }
+    namespace.mutate(Operation::RemoveDirectory(namespace.get_entry("/0"), None, None)).unwrap();
+    namespace.set_period("/own", Some(USER_ID), Some(2)).unwrap();
 }
 
 #[test]

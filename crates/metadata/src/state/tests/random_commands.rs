@@ -237,7 +237,7 @@ impl Generator {
             15 => Operation::SetExtendedAttribute { inode_id, name: "user.a".into(), value: vec![1], must_exist: None },
             16 => Operation::RemoveExtendedAttribute { inode_id, name: "user.a".into() },
             17 => Operation::AcquireRetentionLease(directory_id),
-            18 => Operation::ReturnRetentionLease(directory_id),
+            18 => Operation::ReturnRetentionLease(directory_id, self.choose_value([None, Some(vec![inode_id])])),
             _ => self.draw_checkpoint_step(state, candidates)?,
         })
     }
@@ -376,18 +376,13 @@ impl Generator {
                 Change::FillAllocation(Box::new(StoredRanges { writes, ranges, is_last_part: self.draw_flag() }))
             }
             8 => Change::RetireDataIds,
-            9 | 10 => self.draw_clock_change(state)?,
+            9 | 10 => state.is_recording_uses().then_some(Change::RecordElapsedTime)?,
             _ => {
                 let batched_ids = state.list_batched_truncations().map(|(inode_id, ..)| inode_id);
                 let inode_id = self.choose_item(&Vec::from_iter(state.list_files_to_repair().chain(batched_ids)))?;
                 self.draw_repair(state, inode_id)?
             }
         })
-    }
-
-    fn draw_clock_change(&mut self, state: &State) -> Option<Change> {
-        let time = Some(self.time).filter(|_| self.draw_below(8) > 0);
-        state.has_purge_roots().then_some(Change::RecordClockCheck(time))
     }
 
     fn draw_change(&mut self, state: &State, candidates: &Candidates) -> Option<Change> {
@@ -405,7 +400,8 @@ impl Generator {
     pub fn build_command(&mut self, changes: Vec<Change>) -> Command {
         let day_count = self.choose_value([0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 2, 3, 3, -1]);
         self.time.0 += 1000 + day_count * DAY.as_nanos() as i64;
-        Command { time: self.time, changes }
+        let elapsed_time = Duration::from_nanos(self.time.0.max(0) as u64);
+        Command { time: self.time, elapsed_time, changes }
     }
 
     /// Returns a command whose changes were all drawn for `state`, like those of concurrent requests.
