@@ -12,7 +12,7 @@ All were compared on paper; only the chosen ones were built.
 | Question | Option | Result |
 |---|---|---|
 | Unreported reads | Wait a few seconds between the listing and the removal | A paused mount, or an election, exceeds any wait |
-| | Every session reports, or is evicted, first | Chosen. Each leader does its own round. A round serves the removals of the next 10 s |
+| | Every session reports, or is evicted, first | Chosen at first, and replaced; see below |
 | Finding old files | An index by time | A row per file, and a change at each use, also without any policy |
 | | A paced scan of the trees that have a rule | Chosen. It reads no file's inode while no period can have passed |
 | The log | Lines in the leader's log | A crash after the commit loses them, and users cannot read them |
@@ -29,32 +29,13 @@ All were compared on paper; only the chosen ones were built.
 - `mv` of an old tree into the scratch directory changes no file's times. The move records its time in the directory.
 - A restore brings back old access times. It records its time in each directory that has a rule.
 
-## Wrong clocks
+## Evidence of use
 
-The first version measured ages by the leader's wall clock, so a jump forward by the period removed every closed file. The plan was to take the time that a
-majority has reached. That covers only half of the problem: a leader that is *behind* stamps files, reads and rules with old times, and they are due as soon
-as the time is right again. The options were compared on paper.
-
-| Question | Option | Result |
-|---|---|---|
-| Which time? | Compare with `CLOCK_BOOTTIME` | It misses a member that starts with a wrong clock |
-| | The time that a majority has reached | Two wrong members of three remove everything, and it says nothing about the stamps |
-| | The lowest of all answers, if a majority answers and all are within an hour. Otherwise no purge | Chosen. One right clock suffices. One wrong clock suspends purges, which is reported |
-| Who checks it? | The leader, before it proposes | The command's own time could jump in between |
-| | The state stores the confirmed time, and a removal uses no other | Chosen. It costs one commit in 10 minutes, and none without a policy |
-| Finding a clock that was behind | Only the periodic comparison | It misses a step back that returns between two of them |
-| | Also compare each command's time with the confirmed one, in the state | Chosen. A new leader asks a majority before it serves, because after an outage a stale clock is still later than the confirmed time |
-| Its stamps | Start all periods again | A daily disagreement would stop the purge for good |
-| | Treat every gap between two confirmations as suspect | So would monthly maintenance |
-| | Store the range from the lowest time in use to the next agreement. A time in it counts as its end | Chosen. The range starts a day earlier, because a read leaves a recent access time unchanged |
-
-A client that has adopted the time of a leader that is behind finds no access time outdated. It reports no read, so no command shows the wrong time. Sessions
-therefore never get a time below the confirmed one, less the permitted hour.
-
-A jump forward of all clocks cannot be told from time that has passed, since an outage leaves no monotonic clock to compare with.
+The first version measured ages by the leader's wall clock and took reads from access times, which it collected from every session before a removal.
+Both lost files. See [wrong clocks](../bugs/purge-trusts-wall-clocks.md) and [unreported reads](../bugs/purge-misses-reads.md) for what replaced them.
 
 ## Expired files that a purge has kept
 
-One test's purge once kept two expired files. It was not reproduced, and the code has two causes for that if days are skipped just after a `close`. A file is
-open until its mount's release is committed, which follows `close` in the background. And between that release and the end of the client's inode, a report counts
-the file as open without a handle, and so as read. Both only keep a file that was in use within the last seconds.
+One test's purge once kept two expired files. It was not reproduced, and the code had two causes for that if days are skipped just after a `close`. A file is
+open until its mount's release is committed, which follows `close` in the background; the tests now wait for that. And between that release and the end of the
+client's inode, the collection counted the file as open without a handle, and so as read. The collection is gone.
