@@ -21,7 +21,7 @@ pub(crate) type ExtentLists = BTreeMap<GroupIndex, Result<Vec<CodedExtent>, Stri
 /// A live coded extent of which some fragment is not known to be valid.
 pub(crate) struct DegradedExtent {
     pub extent: CodedExtent,
-    /// The holders that are in service, and are down or have not answered.
+    /// The holders that are in service, and are down, have not answered, or have a failed disk that may return.
     pub unreachable_names: Vec<String>,
     /// Number of fragments that are corrupt or missing, or whose holders were lost.
     pub lost_count: usize,
@@ -129,7 +129,9 @@ impl AdminClient {
         }
     }
 
-    /// Returns the states of those fragments of `lists` whose holders answer.
+    /// Returns the known states of the fragments of `lists`.
+    ///
+    /// It omits those whose holders do not answer, and those that may be intact on a disk which is only unmounted.
     async fn check_fragments(&self, map: &ClusterMap, lists: &ExtentLists) -> BTreeMap<FragmentKey, FragmentState> {
         let mut keys_by_holder = BTreeMap::<ServerId, Vec<FragmentKey>>::new();
         for (key, receipt) in lists.values().flatten().flatten().flat_map(|extent| extent.descriptor.iter_fragments()) {
@@ -146,6 +148,10 @@ impl AdminClient {
                 }
                 let Ok(reply) = result else { break };
                 states.extend(keys.iter().copied().zip(reply.response));
+            }
+            let is_corrupt = |(_, state): &(FragmentKey, FragmentState)| *state == FragmentState::Corrupt;
+            if states.iter().any(is_corrupt) && self.may_have_failed_disk(map, server_id).await {
+                states.retain(|entry| !is_corrupt(entry));
             }
             states
         });
@@ -210,7 +216,9 @@ impl AdminClient {
         let failures = self.find_degraded_extents(groups, add_extent).await?;
         let reason = failures
             .into_values()
-            .chain(unreachable_names.first().map(|name| format!("{name} does not answer")))
+            .chain(unreachable_names.first().map(|name| format!(
+                "{name} does not answer, or has a failed disk that `epochfs disk replace` or `disk drain` has not given up"
+            )))
             .next();
         reason.map_or(Ok(locations), |reason| Err(anyhow!(reason))).context(
             "deleted files cannot be identified; start the storage servers, run `epochfs migration wait`, and run this \

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use epochfs_map::{ClusterMap, Server, ServerState};
 use epochfs_protocol::Method;
 use epochfs_protocol::admin::AdminRefusal;
-use epochfs_protocol::disks::{ChangeDisk, DiskChange, DiskReport, ListDisks};
+use epochfs_protocol::disks::{ChangeDisk, DiskChange, DiskReport, DiskState, ListDisks};
 use epochfs_types::{FeatureVersion, ServerId};
 use futures::{StreamExt, stream};
 use serde::Serialize;
@@ -72,6 +72,13 @@ impl AdminClient {
                 .map(|(id, server)| self.call_disk_method(server, ListDisks { server_id: *id }, LIST_TIMEOUT)),
         );
         Ok(stream::iter(calls).buffered(MAX_CONCURRENT_CALLS).collect().await)
+    }
+
+    /// Returns whether the server does not answer, or has data on a failed disk that no operator has given up.
+    pub(crate) async fn may_have_failed_disk(&self, map: &ClusterMap, server_id: ServerId) -> bool {
+        let Some(server) = map.servers.get(&server_id) else { return false };
+        let Ok(disks) = self.call_disk_method(server, ListDisks { server_id }, LIST_TIMEOUT).await else { return true };
+        disks.iter().any(|view| view.disk.state == DiskState::Failed && view.disk.stored_bytes > 0)
     }
 
     /// Applies `change` to `directory` of the server `name`, and returns all of its disks.

@@ -78,7 +78,7 @@ pub struct DamagedFile {
     pub damaged_stripe_count: u64,
     /// Whether some of that data stays unreadable even if all servers return.
     pub is_lost: bool,
-    /// Servers that are down, and whose return may make the data readable.
+    /// Servers that are unreachable or lack a disk, and whose return may make the data readable.
     pub down_servers: BTreeSet<String>,
     /// Skipped servers that keep saved writes of the file, whose ranges read as older data or zeros.
     pub diverged_servers: BTreeSet<String>,
@@ -227,7 +227,7 @@ impl AdminClient {
             }
         };
         let unlisted_groups = self.find_degraded_extents(groups, add_extent).await?;
-        let down_servers = map.servers.values().filter(|server| server.is_in_service() && server.down_since.is_some());
+        let down_servers = map.servers.values().filter(|server| server.is_in_service() && !server.is_reachable());
         let down_names = Vec::from_iter(down_servers.map(|server| server.name.clone()));
         for (group, reason) in unlisted_groups {
             ensure!(!down_names.is_empty(), "group {group} may have damaged files, but {reason}; see `epochfs status`");
@@ -268,7 +268,7 @@ impl AdminClient {
         let damaged_extents = self.list_discardable_extents().await?;
         loop {
             let epoch = self.get_status().await?.epoch;
-            let groups = self.call_service(Service::Map, &ListDamagedGroups).await?.into_iter();
+            let groups = self.list_lost_groups().await?.into_iter();
             let names = Vec::from_iter(BTreeSet::from_iter(groups.flat_map(|group| group.suspected_server_names)));
             ensure!(
                 names.is_empty() || erases_suspected_copies,

@@ -10,6 +10,7 @@ mod credentials;
 mod disks;
 mod drain;
 mod files;
+mod lost_groups;
 mod members;
 #[cfg(test)]
 mod schema_tests;

@@ -46,6 +46,8 @@ pub struct CodedSummary {
     pub discarded_groups: BTreeSet<GroupIndex>,
     // The remaining fields count only current reports.
     pub degraded_bytes: u64,
+    /// The groups that have some of `degraded_bytes`.
+    pub degraded_groups: Vec<GroupIndex>,
     pub max_unusable_fragment_count: u8,
     pub shared_domain_group_count: u32,
     pub damaged_files: BTreeSet<DataId>,
@@ -171,6 +173,7 @@ impl CodedSummary {
             add_bytes(&mut self.degraded_bytes, report.degraded_bytes);
             self.shared_domain_group_count += u32::from(report.has_shared_domain);
         }
+        self.degraded_groups.extend((report.degraded_bytes > 0).then_some(report.group));
         self.max_unusable_fragment_count = self.max_unusable_fragment_count.max(report.max_unusable_fragment_count);
         let is_damaged = !report.damaged_files.is_empty();
         if is_damaged || usize::from(report.max_unusable_fragment_count) > PARITY_COUNT {

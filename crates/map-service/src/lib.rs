@@ -16,6 +16,7 @@ mod backup;
 mod coded_reports;
 mod coding;
 mod committer;
+mod copies;
 mod creation;
 mod credentials;
 mod detector;

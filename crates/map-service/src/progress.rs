@@ -85,7 +85,7 @@ impl Service {
                     activations.push(request);
                 }
                 Progress::Completions(request) => {
-                    entry_count += request.groups.len();
+                    entry_count += request.groups.len() + request.partial_groups.len();
                     completions.push(request);
                 }
             }

@@ -86,6 +86,11 @@ impl Server {
     pub fn is_in_service(&self) -> bool {
         matches!(self.state, ServerState::Active | ServerState::Draining)
     }
+
+    /// Returns whether other servers can fetch its data: it is up, does not hang, and is not cut off.
+    pub fn is_reachable(&self) -> bool {
+        self.down_since.is_none() && self.exclusion.is_none_or(|exclusion| exclusion.is_reachable)
+    }
 }
 
 /// Controls the pace of backfill.

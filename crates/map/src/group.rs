@@ -26,7 +26,7 @@ pub struct Configuration {
     pub base_version: Version,
     /// The members, primary first.
     pub members: [Member; REPLICA_COUNT],
-    /// For each member, whether it has reported that it covers every version.
+    /// For each member, whether it has reported that it covers every version, and has their payloads.
     pub is_complete: [bool; REPLICA_COUNT],
 }
 
@@ -83,7 +83,7 @@ pub struct SkippedMember {
 pub struct PastRange {
     /// The end of the range.
     pub last_version: Version,
-    /// The servers that are known to have all of it.
+    /// The servers that are known to cover all of it. A failed disk can make one lack some payloads.
     pub holder_ids: BTreeSet<ServerId>,
 }
 

@@ -205,8 +205,11 @@ pub struct StageTails {
 /// A proposed member has synced a tail.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StagedCopy {
-    /// Whether the member also covers every version below the tail.
+    /// Whether the member also covers every version below the tail, and has their payloads.
     pub is_complete: bool,
+    /// Whether it covers those versions, and is incomplete only because it lacks payloads.
+    #[serde(with = "epochfs_types::since_v5")]
+    pub is_partial: bool,
 }
 
 /// Lists the lowest extents that the receiver holds within `versions`.

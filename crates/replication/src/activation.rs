@@ -48,6 +48,7 @@ impl TailTransfer {
             base_version: self.tail.versions.after,
             coordinator_log_end: Some(self.log_end),
             is_complete: [first?, second?, third?].map(|copy| copy.is_complete),
+            is_partial: [first?, second?, third?].map(|copy| copy.is_partial),
         })
     }
 }
@@ -76,7 +77,11 @@ mod tests {
     fn activation_needs_three_distinct_members_and_keeps_their_order() {
         let mut transfer = start_transfer(Some([4, 2, 3]), 5).unwrap();
         let results = [(3, true), (3, true), (4, false), (2, true)].map(|(index, is_complete)| {
-            let activation = transfer.record_staging(GroupIndex(0), create_member(index), StagedCopy { is_complete });
+            let activation = transfer.record_staging(
+                GroupIndex(0),
+                create_member(index),
+                StagedCopy { is_complete, is_partial: false },
+            );
             activation.map(|activation| (activation.proposal_revision, activation.is_complete))
         });
         assert_eq!(results, [None, None, None, Some((Revision(5), [false, true, true]))]);

@@ -136,7 +136,7 @@ impl Replica {
         self.get_proposal(tail.proposal_revision)?;
         let base_version = tail.versions.after;
         let has_gap = self.history.gaps.iter().any(|gap| gap.after < base_version);
-        let copy = StagedCopy { is_complete: self.history.log_end >= base_version && !has_gap };
+        let copy = StagedCopy { is_complete: self.history.log_end >= base_version && !has_gap, is_partial: false };
         Some((Update::StageTail { tail, kept_version: fetched_versions.after }, copy))
     }
 }

@@ -74,10 +74,10 @@ impl DiskSurvey {
         (answer, (cluster.fetch_map().await.revision == map.revision).then_some(Self { map, markers }))
     }
 
-    /// Returns those of `server_ids` that the map shows as up, without those in `excluded_names`.
+    /// Returns those of `server_ids` that the map shows as up and not as hung or cut off, without those in `excluded_names`.
     pub fn list_live_servers(&self, server_ids: &BTreeSet<ServerId>, excluded_names: &[String]) -> Vec<&Server> {
         let servers = server_ids.iter().map(|server_id| &self.map.servers[server_id]);
-        servers.filter(|server| server.down_since.is_none() && !excluded_names.contains(&server.name)).collect()
+        servers.filter(|server| server.is_reachable() && !excluded_names.contains(&server.name)).collect()
     }
 
     /// Returns the groups with a marker that has fewer than `copy_count` copies or descriptors on servers that are up.
@@ -156,7 +156,7 @@ fn locate_marker(
     });
     let (width, fragment_holder_ids, _) = fragments
         .max_by_key(|(_, server_ids, is_member)| {
-            let live_ids = server_ids.iter().filter(|server_id| map.servers[server_id].down_since.is_none());
+            let live_ids = server_ids.iter().filter(|server_id| map.servers[server_id].is_reachable());
             (live_ids.count(), server_ids.len(), *is_member)
         })
         .unwrap_or_default();

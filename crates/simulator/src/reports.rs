@@ -114,7 +114,7 @@ pub async fn request_stop(cluster: &Cluster, names: &[String]) -> bool {
     );
     let groups = survey.list_unreadable_groups(names);
     assert!(servers.is_empty() || groups.is_empty(), "unsafe stop: {groups:?} have no copy without {names:?}");
-    if servers.iter().any(|server| server.down_since.is_none()) {
+    if servers.iter().any(|server| server.is_reachable()) {
         let groups = survey.list_groups_below(REPLICA_COUNT, &[]);
         assert!(groups.is_empty(), "early stop: {names:?} may stop while {groups:?} lack a copy");
     }

@@ -18,7 +18,7 @@ use crate::index::stored_extent::{Location, UnwrittenExtent};
 use crate::log::tail::Log;
 use crate::options::Geometry;
 use crate::store::Shared;
-use crate::{ExtentContent, GroupMetadata, NewExtent, Operation, StoreError, StoredExtent};
+use crate::{ExtentContent, GroupMetadata, NewExtent, Operation, Store, StoreError, StoredExtent};
 
 const IDLE_INTERVAL: Duration = Duration::from_secs(5);
 /// Limits the rate at which the segment table is scanned.
@@ -177,6 +177,36 @@ pub(crate) fn find_live_payloads<M: GroupMetadata>(
         }
     }
     live_payloads
+}
+
+impl<M: GroupMetadata> Store<M> {
+    /// Returns whether a directory that has failed has a live payload, of an extent or of a fragment.
+    pub fn has_failed_payloads(&self) -> bool {
+        self.shared.log.files.directories.iter().any(|item| !item.is_writable() && item.get_live_bytes() > 0)
+    }
+
+    /// Waits until [`Self::has_failed_payloads`] is true.
+    pub async fn wait_for_failed_payloads(&self) {
+        let mut changes = self.shared.log.changes.subscribe();
+        while !self.has_failed_payloads() {
+            changes.changed().await.expect("the log owns the sender");
+        }
+    }
+
+    /// Returns the groups with an extent whose payload is in a directory that has failed. It reads no disk.
+    pub async fn list_groups_with_failed_payloads(&self) -> BTreeSet<GroupIndex> {
+        let shared = self.shared.clone();
+        run_blocking(move || {
+            let has_failed_payload = |group: &GroupIndex| {
+                let guard = shared.lock_group(*group);
+                let indexes = [guard.state.index.get_extents(), guard.state.index.get_staged_extents()];
+                let mut locations = indexes.into_iter().flatten().filter_map(|extent| extent.lock_location());
+                locations.any(|location| !location.segment.directory.is_writable())
+            };
+            shared.groups.list_groups().map(|(group, _)| group).filter(has_failed_payload).collect()
+        })
+        .await
+    }
 }
 
 /// Returns whether `live_payloads` was not empty and none of them had to stay in the segment.

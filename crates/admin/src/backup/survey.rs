@@ -4,16 +4,15 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, ensure};
 use epochfs_map::{ClusterMap, ServerState};
-use epochfs_protocol::admin::ListDamagedGroups;
 use epochfs_protocol::metadata::{FileCursor, ListFiles};
 use epochfs_protocol::storage::{GroupSurvey, SurveyGroups};
 use epochfs_types::{DataId, GroupIndex, Version};
 use serde::{Deserialize, Serialize};
 
+use crate::AdminClient;
 use crate::backup::survey_writer::SurveyWriter;
 use crate::copies::{ListingBatches, RETRY_DELAYS, get_batch_size};
 use crate::files::count_stripes_by_group;
-use crate::{AdminClient, Service};
 
 /// The groups in which each file has an extent. Consecutive stripes use consecutive groups, so most files need one run.
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -75,9 +74,7 @@ impl AdminClient {
         on_batch: impl Fn() -> F,
         mut add_group: impl FnMut(GroupIndex, &[GroupSurvey]) -> Result<()>,
     ) -> Result<BTreeSet<GroupIndex>> {
-        let damaged_groups = self.call_service(Service::Map, &ListDamagedGroups).await?.into_iter();
-        let lost_groups: BTreeSet<_> =
-            damaged_groups.filter(|row| row.down_server_names.is_empty()).map(|row| row.group).collect();
+        let lost_groups = BTreeSet::from_iter(self.list_lost_groups().await?.into_iter().map(|row| row.group));
         let mut map = self.get_configured_map().await?;
         let groups = map.iter_groups().filter(|(_, row)| row.configuration.is_some());
         let build_request = |fence, groups: Vec<GroupIndex>| SurveyGroups {

@@ -3,7 +3,6 @@
 use epochfs_map::{Configuration, FormerMember, Member, ServerState};
 use epochfs_protocol::map::{ActivateProposals, Activation, ReportComplete};
 use epochfs_runtime::record_coverage;
-use epochfs_types::Version;
 
 use super::{Change, MAX_EPOCH_RECORDS, MapState};
 
@@ -30,11 +29,7 @@ impl MapState {
                         change.groups.push(activation.group);
                     }
                     Some(configuration) => {
-                        self.install_configuration(
-                            activation.group.to_usize(),
-                            configuration,
-                            activation.coordinator_log_end,
-                        );
+                        self.install_configuration(activation, configuration);
                         self.map.groups[activation.group.to_usize()].changed_revision = change.use_revision();
                         change.groups.push(activation.group);
                         activated_count += 1;
@@ -81,14 +76,10 @@ impl MapState {
         })
     }
 
-    fn install_configuration(
-        &mut self,
-        index: usize,
-        configuration: Configuration,
-        coordinator_log_end: Option<Version>,
-    ) {
+    fn install_configuration(&mut self, activation: &Activation, configuration: Configuration) {
+        let (index, coordinator_log_end) = (activation.group.to_usize(), activation.coordinator_log_end);
         self.record_skipped_members(index, coordinator_log_end);
-        self.record_copies(index, &configuration);
+        self.record_copies(index, &configuration, activation.is_partial);
         if let Some(previous) = self.map.groups[index].configuration.take() {
             for (Member { server_id, .. }, was_complete) in previous.members.into_iter().zip(previous.is_complete) {
                 if self.map.servers[&server_id].state != ServerState::Lost {
@@ -111,21 +102,29 @@ impl MapState {
 
     pub(super) fn record_completions(
         &mut self,
-        ReportComplete { member, groups }: &ReportComplete,
+        ReportComplete { member, groups, partial_groups }: &ReportComplete,
         change: &mut Change,
     ) {
         if !self.is_current(*member) || !self.has_trusted_disk(*member) {
             return;
         }
-        for (index, epoch) in groups {
-            if let Some(group) = self.map.groups.get_mut(index.to_usize())
-                && let Some(configuration) = group.configuration.as_mut().filter(|active| active.epoch == *epoch)
-                && let Some(position) = configuration.members.iter().position(|other| other == member)
-                && !configuration.is_complete[position]
-            {
-                configuration.is_complete[position] = true;
+        let entries = groups.iter().map(|entry| (entry, true)).chain(partial_groups.iter().map(|entry| (entry, false)));
+        for ((index, epoch), is_complete) in entries {
+            let Some(previous) = self.map.groups.get(index.to_usize()).cloned() else { continue };
+            let active = previous.configuration.as_ref().filter(|active| active.epoch == *epoch);
+            let Some(position) = active.and_then(|active| active.members.iter().position(|other| other == member))
+            else {
+                continue;
+            };
+            if !is_complete {
+                record_coverage("map: a member lacks payloads");
+                self.store_implied_history(index.to_usize());
+            }
+            let group = &mut self.map.groups[index.to_usize()];
+            group.configuration.iter_mut().for_each(|active| active.is_complete[position] = is_complete);
+            self.group_records[index.to_usize()].copies.add_complete_holder(group, member.server_id);
+            if *group != previous {
                 group.changed_revision = change.use_revision();
-                self.group_records[index.to_usize()].copies.add_complete_holder(group, member.server_id);
                 change.groups.push(*index);
             }
         }

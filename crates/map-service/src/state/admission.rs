@@ -10,6 +10,7 @@ use epochfs_types::{FeatureVersion, REPLICA_COUNT, ServerId};
 use super::unreserved_space::CodedDemand;
 use super::{Change, MapState, PoolSpace};
 use crate::coded_reports::CodedSummary;
+use crate::copies::is_reachable;
 use crate::text::{format_bytes, join_arguments, join_names, validate_label};
 
 const MAX_WEIGHT: u32 = 1_000_000;
@@ -134,11 +135,11 @@ impl MapState {
         };
         let demand = CodedDemand { copy_permille, fragment_permille };
         // A requested conversion moves no group, so it can wait for a restart.
-        let candidates = space.list_candidates(servers, |server| converts_all || server.down_since.is_none());
+        let candidates = space.list_candidates(servers, |server| converts_all || is_reachable(server));
         let Some(quotas) = compute_replica_quotas(&candidates, self.map.groups.len() as u32) else {
             let domains: BTreeSet<_> = candidates.iter().map(|candidate| candidate.failure_domain).collect();
             return Err(format!(
-                "remaining_server_count is {} (active and up) in {} failure domains, and replica_count is {REPLICA_COUNT}. \
+                "remaining_server_count is {} (active, up and reachable) in {} failure domains, and replica_count is {REPLICA_COUNT}. \
                  Add or restart servers in {} more failure domains, or cancel another drain.",
                 candidates.len(),
                 domains.len(),

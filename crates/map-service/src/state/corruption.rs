@@ -3,7 +3,6 @@
 use std::collections::BTreeSet;
 
 use epochfs_protocol::map::{ReportUnrepairableData, UnrepairableData};
-use epochfs_types::ServerId;
 
 use super::{MapState, ServerRecord, has_unrepaired_extents};
 
@@ -33,14 +32,21 @@ impl MapState {
     }
 
     /// Returns the entries of the servers that are up and still hold the entry's group.
+    ///
+    /// It omits an entry while a reachable holder has not confirmed it, because that holder may have a valid copy.
     pub(crate) fn list_unrepairable_data(&self) -> BTreeSet<UnrepairableData> {
-        let is_holder = |server_id: ServerId, entry: &UnrepairableData| {
-            self.map.groups[entry.group.to_usize()].iter_holders().any(|(holder_id, _)| holder_id == server_id)
+        let is_confirmed = |report: &ReportUnrepairableData, entry: &UnrepairableData| {
+            let iter_holder_ids = || self.map.groups[entry.group.to_usize()].iter_holders().map(|(id, _)| id);
+            let mut members =
+                iter_holder_ids().filter(|id| self.is_reachable(*id)).filter_map(|id| self.get_live_member(id));
+            iter_holder_ids().any(|holder_id| holder_id == report.member.server_id)
+                && report.confirming_members.as_ref().is_none_or(|confirming_members| {
+                    members.all(|member| member == report.member || confirming_members.contains(&member))
+                })
         };
         let live_servers = self.iter_servers().filter(|(_, server, _)| server.down_since.is_none());
-        let entries = live_servers.flat_map(|(server_id, _, record)| {
-            record.get_unrepairable_data().iter().filter(move |entry| is_holder(server_id, entry))
-        });
+        let reports = live_servers.filter_map(|(.., record)| record.unrepairable_report.as_ref());
+        let entries = reports.flat_map(|report| report.entries.iter().filter(move |entry| is_confirmed(report, entry)));
         entries.copied().collect()
     }
 }

@@ -7,6 +7,7 @@ use epochfs_protocol::admin::{AdminRefusal, DiscardLostData, ServerChange};
 use epochfs_runtime::{Safeguard, is_safeguard_enabled, record_coverage};
 use epochfs_types::{ServerId, Version};
 
+use super::skipped_members::describe_log_skip;
 use super::{Change, CopyHistory, MapState};
 use crate::coded_reports::CodedSummary;
 use crate::text::{join_arguments, join_names};
@@ -27,11 +28,26 @@ impl MapState {
         };
         let lost_ids = &list_ids(ServerChange::RemoveLost) | &list_ids(ServerChange::RemoveAwaited);
         let last_copies = self.find_last_copies(&lost_ids, coded);
-        if last_copies.groups.is_empty() || !is_safeguard_enabled(Safeguard::LastCopyCheck) {
+        // `RemoveAwaited` accepts the risk that a restarted server has an old disk.
+        let has_consent = list_ids(ServerChange::RemoveLost).is_empty();
+        let accepted_count = if has_consent { last_copies.unconfirmed_group_count } else { 0 };
+        if last_copies.groups.len() == accepted_count || !is_safeguard_enabled(Safeguard::LastCopyCheck) {
             return Ok(self.find_last_copies(&list_ids(ServerChange::RemoveLastCopies), coded).groups.len() as u32);
         }
         let lost_names = self.list_server_names(&lost_ids);
-        if last_copies.pending_group_count == last_copies.groups.len() {
+        let damaged_count =
+            last_copies.groups.len() - last_copies.pending_group_count - last_copies.unconfirmed_group_count;
+        if damaged_count == 0 && last_copies.unconfirmed_group_count > accepted_count {
+            self.check_removed_logs(changes)?;
+            return Err(AdminRefusal(format!(
+                "cannot declare {0} lost: {1} groups cannot confirm the fragments of the servers that have restarted. \
+                 Start {0}. {2}",
+                join_names(&lost_names),
+                last_copies.unconfirmed_group_count,
+                describe_log_skip("remove --lost", &lost_names)
+            )));
+        }
+        if damaged_count == 0 {
             record_coverage("map: a removal waits for reports");
             return Err(AdminRefusal::create_transient(format!(
                 "cannot declare {} lost yet: {} groups have not reported on their coded data since the last failure, \
@@ -42,11 +58,11 @@ impl MapState {
         }
         Err(AdminRefusal(format!(
             "cannot declare {} lost: {} groups have data with no valid copy, or too few confirmed fragments, on \
-             servers that are up, so this may give up its last copy. `epochfs locate --damaged` lists the files. Start \
-             those of {} whose disks still exist, and retry. \
+             servers that are up and reachable, so this may give up its last copy. `epochfs locate --damaged` lists the \
+             files. Start or repair those of {} whose disks still exist, and retry. \
              To give up the data, run `epochfs server remove --lost --accept-data-loss {}`.",
             join_names(&lost_names),
-            last_copies.groups.len() - last_copies.pending_group_count,
+            damaged_count,
             join_names(&self.list_server_names(last_copies.other_holder_ids.iter().chain(&lost_ids))),
             join_arguments(&lost_names)
         )))
@@ -67,7 +83,6 @@ impl MapState {
             let (group, record) = (&mut self.map.groups[index], &mut self.group_records[index]);
             let last_version = if has_member {
                 record_coverage("map: a group continues without its older data");
-                // Merged holder sets can be empty although every range has a holder.
                 let Some(lost_index) = ranges.iter().rposition(|range| range.holder_ids.is_empty()) else { continue };
                 let last_version = ranges[lost_index].last_version;
                 ranges.retain(|range| range.last_version > last_version);

@@ -4,13 +4,15 @@ use std::collections::BTreeSet;
 
 use epochfs_map::{Configuration, Group, PastRange, ServerState};
 use epochfs_runtime::{Safeguard, is_safeguard_enabled};
-use epochfs_types::{GroupIndex, ServerId, Version};
+use epochfs_types::{GroupIndex, PARITY_COUNT, REPLICA_COUNT, ServerId, Version};
 use serde::{Deserialize, Serialize};
 
 use super::{Change, MapState};
 use crate::coded_reports::CodedSummary;
+use crate::copies::CopyCondition;
 
-/// Limit on the holder sets of one group. Beyond it, sets are merged, which can only understate the copies.
+/// Limit on the holder sets of one group. Beyond it, sets are merged, which understates the copies, even to none.
+/// [`Group::past_ranges`] is exact, so the sets are read only for a row that has none.
 const MAX_HOLDER_SETS: usize = 16;
 
 /// For each range of versions below the active configuration's base, the servers that hold it.
@@ -92,7 +94,9 @@ pub(super) struct LastCopies {
     pub groups: BTreeSet<GroupIndex>,
     /// The number of `groups` that are listed only because their next report on coded data is pending.
     pub pending_group_count: usize,
-    /// The other servers that may have that data. Each is down or has corrupt extents.
+    /// The number of `groups` that cannot report, and that lack fragments only if a restarted server has an old disk.
+    pub unconfirmed_group_count: usize,
+    /// The other servers that may have that data. None has an intact, reachable copy.
     pub other_holder_ids: BTreeSet<ServerId>,
 }
 
@@ -100,7 +104,8 @@ impl MapState {
     /// Returns the holders of each part of a group's data. A group that has never had a configuration has no part.
     pub(crate) fn list_holder_sets(&self, group: GroupIndex) -> Vec<BTreeSet<ServerId>> {
         let Some(active) = &self.map.groups[group.to_usize()].configuration else { return Vec::new() };
-        let mut sets = self.expand_history(group.to_usize(), active).holder_sets;
+        let ranges = self.list_past_ranges(group.to_usize(), active);
+        let mut sets = Vec::from_iter(ranges.into_iter().map(|range| range.holder_ids));
         sets.push(self.list_current_disks(&active.members).into_iter().map(|member| member.server_id).collect());
         sets
     }
@@ -133,8 +138,15 @@ impl MapState {
         ranges
     }
 
+    /// Stores the holders that the completeness of the members of the group `index` implies, before that is withdrawn.
+    pub(super) fn store_implied_history(&mut self, index: usize) {
+        let Some(active) = &self.map.groups[index].configuration else { return };
+        (self.group_records[index].copies, self.map.groups[index].past_ranges) =
+            (self.expand_history(index, active), self.list_past_ranges(index, active));
+    }
+
     /// Records the holders of the versions up to the base of `next`, which is about to replace the active configuration.
-    pub(super) fn record_copies(&mut self, index: usize, next: &Configuration) {
+    pub(super) fn record_copies(&mut self, index: usize, next: &Configuration, is_partial: [bool; REPLICA_COUNT]) {
         let Some(active) = &self.map.groups[index].configuration.clone() else { return };
         let (mut history, mut ranges) = (self.expand_history(index, active), self.list_past_ranges(index, active));
         if next.base_version > active.base_version {
@@ -146,11 +158,11 @@ impl MapState {
         }
         let group = &mut self.map.groups[index];
         group.past_ranges = ranges;
-        for (member, is_complete) in next.members.iter().zip(next.is_complete) {
-            if is_complete {
+        for ((member, is_complete), is_partial) in next.members.iter().zip(next.is_complete).zip(is_partial) {
+            if is_complete || is_partial {
                 history.add_complete_holder(group, member.server_id);
             } else if active.find_member(member.server_id).is_some_and(|position| active.is_complete[position]) {
-                // A complete member stays complete, unless it has restarted with an old disk.
+                // A complete member has gaps only if it has restarted with an old disk.
                 history.remove_holder(group, member.server_id);
             }
         }
@@ -165,34 +177,42 @@ impl MapState {
 
     /// Finds the data of which `server_ids`, which are down, may have the last valid copy or a needed fragment.
     ///
-    /// The copy of another server that is down does not count, because its disks may be gone too. Any member or former
+    /// The copy of another unreachable server does not count, because its disks may be gone too. Any member or former
     /// member among `server_ids` counts, because an unfinished backfill or an old disk can have more than is recorded.
     pub(super) fn find_last_copies(&self, server_ids: &BTreeSet<ServerId>, coded: &CodedSummary) -> LastCopies {
-        let has_valid_copy = |server_id: &ServerId| {
-            self.get_live_member(*server_id).is_some() && !self.server_records[server_id].has_corrupt_data()
-        };
         let mut last_copies = LastCopies::default();
         let is_given_up = |id: ServerId| server_ids.contains(&id) && self.map.servers[&id].state != ServerState::Lost;
-        for (group, _) in self.map.iter_groups().filter(|(_, row)| row.iter_holders().any(|(id, _)| is_given_up(id))) {
-            let mut sets = self.list_holder_sets(group);
-            sets.retain(|set| !set.iter().any(has_valid_copy));
+        for (group, row) in self.map.iter_groups().filter(|(_, row)| row.iter_holders().any(|(id, _)| is_given_up(id)))
+        {
+            let holder_sets = self.list_holder_sets(group);
+            let is_intact = |id: &ServerId| self.get_copy_condition(row, &holder_sets, *id) == CopyCondition::Intact;
+            let sets = Vec::from_iter(holder_sets.iter().filter(|set| !set.iter().any(is_intact)));
             last_copies.groups.extend((!sets.is_empty()).then_some(group));
             last_copies.other_holder_ids.extend(sets.iter().flat_map(|set| set.difference(server_ids)));
         }
-        let is_holder = |id: &ServerId| {
-            is_given_up(*id)
-                && (self.map.servers[id].state == ServerState::Active
-                    || self.server_records[id].departure_epoch.is_some())
-        };
+        let is_holder = |id: &ServerId| is_given_up(*id) && self.may_hold_fragments(*id);
         if server_ids.iter().any(is_holder) && is_safeguard_enabled(Safeguard::LastFragmentCheck) {
             let pending_groups = self.list_groups_with_pending_reports(coded);
+            let has_too_many_failures = self.count_failed_holders() > PARITY_COUNT;
             for group in self.list_undecodable_groups(coded, |holder_ids| holder_ids.iter().any(is_holder)) {
                 let holder_ids = coded.needed_holders.get(&group).into_iter().flatten();
                 last_copies
                     .other_holder_ids
                     .extend(holder_ids.filter(|id| !server_ids.contains(id) && self.is_in_service(**id)));
-                let is_new = last_copies.groups.insert(group);
-                last_copies.pending_group_count += usize::from(is_new && pending_groups.contains(&group));
+                if !last_copies.groups.insert(group) {
+                    continue;
+                } else if pending_groups.contains(&group) {
+                    last_copies.pending_group_count += 1;
+                } else if !has_too_many_failures && !coded.needed_holders.contains_key(&group) {
+                    last_copies.unconfirmed_group_count += 1;
+                }
+            }
+            // A fragment on a failed disk counts as valid in the reports until a read of it has failed.
+            let disk_ids = self.server_records.iter().filter(|(_, record)| record.has_unrepaired_disk());
+            let disk_ids = Vec::from_iter(disk_ids.map(|(id, _)| *id).filter(|id| !server_ids.contains(id)));
+            if has_too_many_failures && !disk_ids.is_empty() {
+                last_copies.groups.extend(&coded.degraded_groups);
+                last_copies.other_holder_ids.extend(disk_ids);
             }
         }
         last_copies

@@ -1,4 +1,4 @@
-//! What each group can do with the servers that are up.
+//! What each group can do with the servers that are reachable.
 
 use std::collections::BTreeSet;
 
@@ -7,6 +7,7 @@ use epochfs_protocol::admin::{CorruptData, DamagedGroup, GroupCounts};
 use epochfs_types::{GroupIndex, REPLICA_COUNT, ServerId};
 use smallvec::SmallVec;
 
+use crate::copies::CopyCondition;
 use crate::state::MapState;
 
 pub(super) struct Availability {
@@ -29,20 +30,28 @@ pub(super) struct GroupSummary {
     pub shared_domain_count: u32,
 }
 
-pub(super) fn get_availability(state: &MapState, index: GroupIndex) -> Availability {
+/// The partial copies of `exempt_ids` count as whole ones.
+pub(super) fn get_availability(state: &MapState, index: GroupIndex, exempt_ids: &[ServerId]) -> Availability {
     let group = &state.map.groups[index.to_usize()];
     // The disk of a restarted member may be old, which the next activation shows.
     let mut members = group.configuration.iter().flat_map(|active| active.members);
     let mut copy_count = REPLICA_COUNT - usize::from(members.any(|member| !state.is_current(member)));
     let mut has_shared_domain = false;
-    for holder_ids in state.list_holder_sets(index) {
-        let servers = holder_ids.iter().filter_map(|server_id| state.map.servers.get(server_id));
-        let mut domains: SmallVec<[_; 2 * REPLICA_COUNT]> =
-            servers.filter(|server| server.down_since.is_none()).map(|server| &server.failure_domain).collect();
+    let holder_sets = state.list_holder_sets(index);
+    for holder_ids in &holder_sets {
+        let (mut domains, mut has_partial_copy) = (SmallVec::<[_; 2 * REPLICA_COUNT]>::new(), false);
+        for server_id in holder_ids {
+            match state.get_copy_condition(group, &holder_sets, *server_id) {
+                CopyCondition::Unreachable => {}
+                CopyCondition::Partial if !exempt_ids.contains(server_id) => has_partial_copy = true,
+                _ => domains.push(&state.map.servers[server_id].failure_domain),
+            }
+        }
         let live_count = domains.len().min(REPLICA_COUNT);
         domains.sort_unstable();
         domains.dedup();
-        copy_count = copy_count.min(live_count);
+        // Partial copies complement each other. The servers report the blocks that all of them lack.
+        copy_count = copy_count.min(live_count.max(has_partial_copy.into()));
         has_shared_domain |= domains.len() < live_count;
     }
     if !state.has_coordinator(index.to_usize()) {
@@ -58,7 +67,7 @@ pub(super) fn summarize_groups(state: &MapState) -> GroupSummary {
     let mut shared_domain_count = 0;
     let corrupt_groups = BTreeSet::from_iter(state.list_unrepairable_data().into_iter().map(|entry| entry.group));
     for (index, group) in state.map.iter_groups() {
-        let Availability { is_writable, copy_count, has_shared_domain } = get_availability(state, index);
+        let Availability { is_writable, copy_count, has_shared_domain } = get_availability(state, index, &[]);
         let copy_count = if corrupt_groups.contains(&index) { 0 } else { copy_count };
         let has_incomplete_member = group.configuration.iter().any(|active| active.is_complete.contains(&false));
         counts.clean += u32::from(state.has_three_complete_members(group) && group.former_members.is_empty());
@@ -75,15 +84,15 @@ pub(super) fn summarize_groups(state: &MapState) -> GroupSummary {
 pub fn list_corrupt_data(state: &MapState) -> Vec<CorruptData> {
     let entries = state.list_unrepairable_data().into_iter().map(|location| {
         let holder_ids = state.map.groups[location.group.to_usize()].iter_holders().map(|(server_id, _)| server_id);
-        let down_ids = Vec::from_iter(holder_ids.filter(|server_id| state.get_live_member(*server_id).is_none()));
+        let down_ids = Vec::from_iter(holder_ids.filter(|server_id| state.has_unknown_data(*server_id)));
         CorruptData { location, down_server_names: state.list_server_names(&down_ids) }
     });
     entries.collect()
 }
 
-/// Returns the groups that lack a holder that is up. It omits those that have only corrupt data.
+/// Returns the groups that lack a reachable holder. It omits those that have only corrupt data.
 pub fn list_damaged_groups(state: &MapState) -> Vec<DamagedGroup> {
-    let groups = state.map.iter_groups().filter(|(index, _)| get_availability(state, *index).copy_count == 0);
+    let groups = state.map.iter_groups().filter(|(index, _)| get_availability(state, *index, &[]).copy_count == 0);
     groups
         .map(|(group, row)| DamagedGroup {
             group,
@@ -95,7 +104,7 @@ pub fn list_damaged_groups(state: &MapState) -> Vec<DamagedGroup> {
 
 /// Returns the servers whose return may make a damaged group readable, or none if some of its data has no holder.
 fn list_needed_servers(state: &MapState, index: GroupIndex, group: &Group) -> Vec<String> {
-    let is_down = |server_id: &ServerId| state.get_live_member(*server_id).is_none();
+    let is_down = |server_id: &ServerId| !state.is_reachable(*server_id);
     let holder_sets = state.list_holder_sets(index);
     if holder_sets.iter().any(BTreeSet::is_empty) {
         return Vec::new();

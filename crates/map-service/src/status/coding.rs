@@ -68,7 +68,7 @@ pub(super) fn diagnose_coded_data(
         diagnose_damaged_files(state, coded),
         diagnose_blocked_drains(state, coded),
         diagnose_blocked_moves(state, coded),
-        diagnose_degraded_extents(coded),
+        diagnose_degraded_extents(state, coded),
         diagnose_shared_domains(coded),
         diagnose_corrupt_fragments(state),
         // A group that is unavailable cannot report, and has its own diagnosis.
@@ -79,7 +79,10 @@ pub(super) fn diagnose_coded_data(
 
 fn diagnose_damaged_files(state: &MapState, coded: &CodedSummary) -> Option<Diagnosis> {
     let file_count = Some(coded.damaged_files.len()).filter(|count| *count > 0)?;
-    let holder_ids = BTreeSet::from_iter(coded.needed_holders.values().flatten());
+    let mut holder_ids = BTreeSet::from_iter(coded.needed_holders.values().flatten());
+    // The primaries count a fragment on a missing disk as corrupt.
+    let disk_records = state.server_records.iter().filter(|(_, record)| record.statistics.failed_disk_bytes > 0);
+    holder_ids.extend(disk_records.map(|(server_id, _)| server_id));
     let server_names = state.list_server_names(holder_ids.into_iter().filter(|id| state.is_in_service(**id)));
     let remedy = match server_names.is_empty() {
         true => "List them with `epochfs locate --damaged`, and delete or overwrite them.".to_owned(),
@@ -122,16 +125,22 @@ fn diagnose_blocked_moves(state: &MapState, coded: &CodedSummary) -> Option<Diag
     })
 }
 
-fn diagnose_degraded_extents(coded: &CodedSummary) -> Option<Diagnosis> {
+fn diagnose_degraded_extents(state: &MapState, coded: &CodedSummary) -> Option<Diagnosis> {
     let tolerance = match PARITY_COUNT.saturating_sub(coded.max_unusable_fragment_count.into()) {
         0 => "some of it may not survive another loss",
         _ => "it may not survive two more losses",
     };
+    let is_unreachable = |id: &&ServerId| state.is_in_service(**id) && !state.is_reachable(**id);
+    let server_names = state.list_server_names(state.map.servers.keys().filter(is_unreachable));
+    let cause = match server_names.is_empty() {
+        true => String::new(),
+        false => format!(" The fragments on {} count again when those are reachable.", join_names(&server_names)),
+    };
     (coded.degraded_bytes > 0).then(|| Diagnosis {
         kind: DiagnosisKind::FragmentsMissing,
-        server_names: Vec::new(),
+        server_names,
         message: format!(
-            "{} of coded data has unreachable, corrupt or unconfirmed fragments; {tolerance}.",
+            "{} of coded data has unreachable, corrupt or unconfirmed fragments; {tolerance}.{cause}",
             format_bytes(coded.degraded_bytes)
         ),
         remedy: "Stop no other server. `epochfs migration wait` returns when it has all fragments or three copies."

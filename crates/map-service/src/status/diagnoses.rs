@@ -104,7 +104,11 @@ fn diagnose_servers(state: &MapState, status: &Status) -> Vec<Diagnosis> {
         DiagnosisKind::CorruptExtents,
         "Corrupt extents are not repaired yet",
         "Run `epochfs verify`. If the count keeps rising, drain these servers and replace their disks.",
-        &|entry| has_unrepaired_extents(&entry.statistics),
+        &|entry| {
+            let record = &state.server_records[&entry.server_id];
+            has_unrepaired_extents(&entry.statistics)
+                || (entry.server.down_since.is_none() && record.has_corrupt_data())
+        },
     );
     check(DiagnosisKind::ServerStandby, "Started but not in service", "Run `epochfs server add NAMES`.", &|entry| {
         entry.server.state == ServerState::Standby && entry.server.down_since.is_none()
@@ -127,7 +131,7 @@ fn diagnose_unreadable_data(state: &MapState, status: &Status) -> Option<Diagnos
     let (names, arguments) = (join_names(&server_names), join_arguments(&server_names));
     let old_disk_arguments = join_arguments(&state.list_server_names(&old_disk_ids));
     let sentences = [
-        (!server_names.is_empty(), format!("Start {names} with their original disks.")),
+        (!server_names.is_empty(), format!("Start or reconnect {names} with their original disks.")),
         (true, "List the affected files with `epochfs locate --damaged`.".to_owned()),
         (
             !old_disk_ids.is_empty(),
@@ -163,7 +167,8 @@ fn diagnose_corrupt_data(state: &MapState) -> Option<Diagnosis> {
     let remedy = match server_names.is_empty() {
         true => "List the affected files with `epochfs locate --damaged`, and delete or overwrite them.".to_owned(),
         false => format!(
-            "Start {}, which may have valid copies. `epochfs locate --damaged` lists the files.",
+            "Start or reconnect {} with all their disks, which may have valid copies. `epochfs locate --damaged` lists \
+             the files. If those disks are gone, delete or overwrite the files.",
             join_names(&server_names)
         ),
     };
@@ -201,7 +206,7 @@ pub fn diagnose_shared_domains(status: &Status, group_count: u32) -> Option<Diag
 }
 
 fn diagnose_blocked_writes(status: &Status) -> Option<Diagnosis> {
-    let is_usable = |entry: &ServerStatus| entry.server.is_in_service() && entry.server.down_since.is_none();
+    let is_usable = |entry: &ServerStatus| entry.server.is_in_service() && entry.server.is_reachable();
     let usable_servers = status.servers.iter().filter(|entry| is_usable(entry));
     let domains: BTreeSet<_> = usable_servers.clone().map(|entry| &entry.server.failure_domain).collect();
     (status.groups.unwritable > 0).then(|| Diagnosis {

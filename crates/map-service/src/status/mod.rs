@@ -51,7 +51,8 @@ pub fn create_status(state: &MapState, live_figures: &LiveFigures) -> Status {
         && disk_bytes == 0
         && blocking_ids.is_empty()
         && coded.is_fully_redundant()
-        && !state.has_leaving_holder();
+        && !state.has_leaving_holder()
+        && !has_draining_member(state);
     let remaining_bytes = if is_complete { 0 } else { estimate_remaining_bytes(state, &space, coded) + disk_bytes };
     let bytes_per_second = if is_complete { 0 } else { live_figures.migration_rate.get_bytes_per_second() };
     let is_moving =
@@ -96,6 +97,12 @@ pub fn create_status(state: &MapState, live_figures: &LiveFigures) -> Status {
     }
     status.health = rank_diagnoses(&mut status.diagnoses);
     status
+}
+
+/// Returns whether a group keeps a draining server, because no other one can replace it.
+fn has_draining_member(state: &MapState) -> bool {
+    let mut members = state.map.groups.iter().flat_map(|group| &group.configuration).flat_map(|active| active.members);
+    members.any(|member| state.map.servers[&member.server_id].state == ServerState::Draining)
 }
 
 /// Returns the time that the rate limit of each server requires. The measured rate includes a first burst above it.

@@ -15,7 +15,7 @@ pub fn report_overdue_proposals(state: &MapState, overdue_revision: Revision, st
     let (mut group_count, mut server_ids) = (0, BTreeSet::new());
     for (index, group) in state.map.iter_groups() {
         if let Some(proposal) = group.proposal.as_ref().filter(|proposal| proposal.revision <= overdue_revision)
-            && get_availability(state, index).is_writable
+            && get_availability(state, index, &[]).is_writable
         {
             group_count += 1;
             let members = proposal.members.iter().flatten().chain(&proposal.coordinator_candidates);

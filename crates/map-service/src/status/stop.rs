@@ -29,7 +29,7 @@ pub fn check_stop(
     if server_ids.is_empty() {
         return Ok(());
     }
-    let is_running = server_ids.iter().any(|server_id| state.get_live_member(*server_id).is_some());
+    let is_running = server_ids.iter().any(|server_id| state.is_reachable(*server_id));
     let maintained_ids =
         Vec::from_iter(state.list_maintained_servers().into_iter().filter(|id| !server_ids.contains(id)));
     if maintained_ids.iter().any(|server_id| state.is_in_service(*server_id)) {
@@ -87,10 +87,11 @@ fn check_free_space(before: &MapState, after: &MapState) -> Result<(), String> {
 
 /// Fails while any data lacks three copies in different racks, also in a group that does not have `server_ids`.
 ///
-/// The copies of former members count, so a migration does not matter.
+/// The copies of former members count, so a migration does not matter. Nor does a failed disk of `server_ids`.
 fn check_recovery(state: &MapState, server_ids: &[ServerId]) -> Result<(), String> {
     let is_recovering = |(index, group): &(GroupIndex, &Group)| {
-        let is_redundant = || group.proposal.is_none() && get_availability(state, *index).is_fully_redundant();
+        let is_redundant =
+            || group.proposal.is_none() && get_availability(state, *index, server_ids).is_fully_redundant();
         !state.has_three_complete_members(group) && !is_redundant()
     };
     let group_count = state.map.iter_groups().filter(is_recovering).count();
@@ -98,6 +99,15 @@ fn check_recovery(state: &MapState, server_ids: &[ServerId]) -> Result<(), Strin
         return Err(format!(
             "{group_count} groups are still changing or lack a copy on a member that is catching up. Run `epochfs migration wait`, \
              and retry."
+        ));
+    }
+    let disk_records =
+        state.server_records.iter().filter(|(id, record)| !server_ids.contains(id) && record.has_unrepaired_disk());
+    let disk_names = state.list_server_names(disk_records.map(|(id, _)| id).filter(|id| state.is_reachable(**id)));
+    if !disk_names.is_empty() {
+        return Err(format!(
+            "the data of failed disks of {} is not repaired yet. Run `epochfs migration wait`, and retry.",
+            join_names(&disk_names)
         ));
     }
     let corrupt_records =
@@ -118,7 +128,7 @@ fn check_coded_data(state: &MapState, server_ids: &[ServerId], coded: &CodedSumm
     if !state.list_undecodable_groups(coded, |_| true).is_empty() {
         return Err("some coded data has too few confirmed fragments. See `epochfs status`.".to_owned());
     }
-    let running_ids = server_ids.iter().filter(|server_id| state.get_live_member(**server_id).is_some());
+    let running_ids = server_ids.iter().filter(|server_id| state.is_reachable(**server_id));
     let domain_count = BTreeSet::from_iter(running_ids.map(|id| &state.map.servers[id].failure_domain)).len();
     if domain_count == 0 {
         return Ok(());

@@ -14,7 +14,7 @@ use crate::cluster::Cluster;
 use crate::disk_survey::DiskSurvey;
 use crate::faults::Injector;
 use crate::node::{Node, NodeKind};
-use crate::reports::{check_damaged_files, remove_lost_servers};
+use crate::reports::{check_damaged_files, check_status, remove_lost_servers, request_stop};
 use crate::settings::{LARGE_CAPACITY_BYTES, Settings};
 use crate::workloads::ActorCounts;
 use crate::workloads::markers::{check_markers, save_random_marker};
@@ -65,6 +65,31 @@ pub(super) async fn approved_stops_and_removals(injector: Arc<Injector>) {
         }
     }
     injector.operator.set_migration(&SetMigration { is_paused: Some(false), ..SetMigration::default() }).await;
+}
+
+/// The disks of a member hang, and its substitute waits for the repair delay. The operator asks to stop and to remove
+/// the servers with the other copies.
+pub(super) async fn approvals_beside_a_hung_server(injector: Arc<Injector>) {
+    const HANG_TIME: Duration = Duration::from_secs(40);
+    let (cluster, operator) = (&injector.cluster, &injector.operator);
+    let map = cluster.fetch_map().await;
+    operator.set_migration(&SetMigration { repair_delay: Some(10 * HANG_TIME), ..SetMigration::default() }).await;
+    sleep(REPORT_TIME / 3).await;
+    let members = map.groups[0].configuration.as_ref().expect("the cluster is clean").members;
+    let nodes = members.map(|member| cluster.find_server(&map, member.server_id).expect("it was not erased"));
+    let [hung_node, other_nodes @ ..] = cluster.world.take_items::<_, 3>(nodes.to_vec());
+    let names = other_nodes.each_ref().map(|node| node.machine.name.to_string());
+    hung_node.machine.hang_disks(HANG_TIME);
+    sleep(REPORT_TIME).await;
+    check_status(cluster).await;
+    request_stop(cluster, &names).await;
+    let _holds = other_nodes.each_ref().map(Node::hold_restart);
+    other_nodes.iter().for_each(|node| node.machine.lose_power());
+    sleep(REPORT_TIME / 3).await;
+    remove_lost_servers(cluster, &names, true).await;
+    let repair_delay = Some(map.migration.repair_delay);
+    operator.set_migration(&SetMigration { repair_delay, ..SetMigration::default() }).await;
+    sleep(HANG_TIME - REPORT_TIME).await;
 }
 
 /// Erases some of the servers that are stopped, if `remove --lost` accepts them.

@@ -15,7 +15,7 @@ use epochfs_types::{BLOCK_SIZE_BYTES, Extent, ExtentKind, GroupIndex, MAX_EXTENT
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, OwnedSemaphorePermit};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::group::LockedGroup;
 use crate::maintenance::deletion::Deleter;
@@ -28,6 +28,8 @@ use crate::node::Node;
 const MAX_CORRUPT_EXTENTS: usize = 65_536;
 const MAX_CONCURRENT_REPAIRS: u64 = 16;
 const REPAIR_RETRY_DELAY: Duration = Duration::from_secs(5);
+/// The time between two scans for the payloads of failed disks is at least this, and four times the duration of a scan.
+const MIN_SCAN_INTERVAL: Duration = Duration::from_millis(250);
 const SPACE_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// The space in which a repair may store its replacements.
@@ -60,6 +62,10 @@ pub struct Repairer {
     deleter: Arc<Deleter>,
     fetcher: Arc<Fetcher>,
     corrupt_extents: CorruptExtents,
+    /// The groups with payloads on failed disks, from the first scan after a failure. Reading them all can take hours.
+    failed_disk_groups: Mutex<Option<BTreeSet<GroupIndex>>>,
+    /// Notified when [`Self::list_groups_with_missing_payloads`] may have grown.
+    pub payloads_missing: Notify,
     pub failed_repairs: FailedRepairs,
 }
 
@@ -70,6 +76,8 @@ impl Repairer {
             deleter: deleter.clone(),
             fetcher: fetcher.clone(),
             corrupt_extents: Default::default(),
+            failed_disk_groups: Default::default(),
+            payloads_missing: Default::default(),
             failed_repairs: Default::default(),
         })
     }
@@ -105,20 +113,47 @@ impl Repairer {
         let new_count = missing_extents.into_iter().filter(|key| extents.insert(*key)).count();
         if new_count > 0 {
             self.node.metrics.corrupt_extents.inc_by(new_count as u64);
+            self.payloads_missing.notify_one();
             self.corrupt_extents.inserted.notify_one();
         }
     }
 
     pub async fn follow_missing_extents(self: Arc<Self>) {
+        let follow_reads = async {
+            loop {
+                self.node.groups.store.wait_for_missing_extents().await;
+                self.report_missing_extents();
+            }
+        };
+        futures::join!(follow_reads, self.follow_failed_disks());
+    }
+
+    async fn follow_failed_disks(&self) {
+        let store = &self.node.groups.store;
         loop {
-            self.node.groups.store.wait_for_missing_extents().await;
-            self.report_missing_extents();
+            store.wait_for_failed_payloads().await;
+            while store.has_failed_payloads() {
+                let (start_time, groups) = (Instant::now(), store.list_groups_with_failed_payloads().await);
+                *self.failed_disk_groups.lock() = Some(groups);
+                self.payloads_missing.notify_one();
+                sleep(MIN_SCAN_INTERVAL.max(4 * start_time.elapsed())).await;
+            }
+            *self.failed_disk_groups.lock() = None;
         }
+    }
+
+    pub fn list_groups_with_missing_payloads(&self) -> BTreeSet<GroupIndex> {
+        let mut groups = self.corrupt_extents.incomplete_groups.lock().clone();
+        groups.extend(self.failed_disk_groups.lock().iter().flatten());
+        groups
     }
 
     /// Returns whether `group` lacks payloads of versions that it covers, so that it must not count as complete.
     pub fn has_missing_payloads(&self, group: GroupIndex) -> bool {
-        self.corrupt_extents.incomplete_groups.lock().contains(&group)
+        let has_missing_extent = self.corrupt_extents.incomplete_groups.lock().contains(&group);
+        let is_on_failed_disk = self.failed_disk_groups.lock().as_ref().map(|groups| groups.contains(&group));
+        // Until the first scan, a failed disk may concern any group.
+        has_missing_extent || is_on_failed_disk.unwrap_or_else(|| self.node.groups.store.has_failed_payloads())
     }
 
     /// Lets the groups without corrupt extents count as complete.

@@ -4,11 +4,12 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use epochfs_map::Member;
 use epochfs_map::quorums::has_restore_between;
 use epochfs_protocol::map::{GetUnrepairableData, ReportUnrepairableData, UnrepairableData};
 use epochfs_protocol::peer::{FetchPurpose, PeerRefusal};
 use epochfs_runtime::{Safeguard, is_safeguard_enabled, record_coverage};
-use epochfs_types::{Epoch, Extent, GroupIndex, MAX_FILE_SIZE_BYTES};
+use epochfs_types::{Epoch, Extent, GroupIndex, MAX_FILE_SIZE_BYTES, ServerId};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::timeout;
@@ -48,6 +49,15 @@ enum BlockCondition {
     Unknown,
 }
 
+/// What the holders have answered in one pass over the blocks.
+#[derive(Default)]
+struct HolderAnswers {
+    /// The holders that have no valid copy of some block.
+    confirming_members: BTreeSet<Member>,
+    /// The holders that were down, or did not answer, for some block.
+    silent_ids: BTreeSet<ServerId>,
+}
+
 /// Checks the blocks of [`FailedRepairs`], and reports those that no server can provide.
 pub struct UnrepairableReporter {
     node: Arc<Node>,
@@ -69,16 +79,26 @@ impl UnrepairableReporter {
         for entry in entries.iter().filter(|entry| self.node.groups.contains(entry.group)) {
             self.check_reported_data(*entry).await;
         }
-        let mut report = ReportUnrepairableData { member: self.node.identity, sequence: 0, entries };
+        let mut report =
+            ReportUnrepairableData { member: self.node.identity, sequence: 0, entries, confirming_members: None };
         let mut report_epoch = self.node.follower.get_view().epoch;
         while is_safeguard_enabled(Safeguard::UnrepairableReport) {
-            let entries = self.list_unrepairable_data(&report.entries).await;
+            let mut answers = HolderAnswers::default();
+            let entries = self.list_unrepairable_data(&report.entries, &mut answers).await;
+            // An incarnation that has confirmed the last report stays in it while it is silent.
+            let mut members = answers.confirming_members;
+            members.retain(|member| !answers.silent_ids.contains(&member.server_id));
+            let reported_members = report.confirming_members.iter().flatten();
+            members.extend(reported_members.filter(|member| answers.silent_ids.contains(&member.server_id)));
+            let confirming_members = (!entries.is_empty()).then_some(members);
+            let has_changed = entries != report.entries || confirming_members != report.confirming_members;
             // A restored map service has the report of its backup.
             let is_restored = |view: &View, since: Epoch| has_restore_between(since.0, view.epoch.0);
-            if entries != report.entries || is_restored(&self.node.follower.get_view(), report_epoch) {
+            if has_changed || is_restored(&self.node.follower.get_view(), report_epoch) {
                 report_epoch = self.node.follower.get_view().epoch;
                 record_coverage("scrub: unrepairable data reported");
-                (report.entries, report.sequence) = (entries, report.sequence + 1);
+                report =
+                    ReportUnrepairableData { sequence: report.sequence + 1, entries, confirming_members, ..report };
                 let _ = self.node.map_service.call_leader(&report, CALL_TIMEOUT).await;
             }
             let delay =
@@ -102,7 +122,11 @@ impl UnrepairableReporter {
     }
 
     /// Returns sorted entries. A block of unknown condition keeps its entry of `reported_entries`.
-    async fn list_unrepairable_data(&self, reported_entries: &[UnrepairableData]) -> Vec<UnrepairableData> {
+    async fn list_unrepairable_data(
+        &self,
+        reported_entries: &[UnrepairableData],
+        answers: &mut HolderAnswers,
+    ) -> Vec<UnrepairableData> {
         let (blocks, mut entries) = (self.repairer.failed_repairs.blocks.lock().clone(), BTreeSet::new());
         let widen_entry = |entry| UnrepairableData { data_id: None, ..entry };
         for (group, block) in blocks {
@@ -112,7 +136,7 @@ impl UnrepairableReporter {
             }
             let is_reported =
                 [entry, widen_entry(entry)].iter().any(|entry| reported_entries.binary_search(entry).is_ok());
-            match self.check_block(group, block).await {
+            match self.check_block(group, block, answers).await {
                 BlockCondition::Resolved => _ = self.repairer.failed_repairs.blocks.lock().remove(&(group, block)),
                 BlockCondition::Unknown if !is_reported => {}
                 BlockCondition::Unknown | BlockCondition::Unrepairable => _ = entries.insert(entry),
@@ -124,7 +148,7 @@ impl UnrepairableReporter {
         Vec::from_iter(entries)
     }
 
-    async fn check_block(&self, group: GroupIndex, block: Extent) -> BlockCondition {
+    async fn check_block(&self, group: GroupIndex, block: Extent, answers: &mut HolderAnswers) -> BlockCondition {
         let (pieces, phase, is_durable) = {
             let locked = self.node.groups.lock(group);
             let mut pieces = locked.extents.resolve_range(block.data_id, block.get_range());
@@ -139,13 +163,23 @@ impl UnrepairableReporter {
         if is_readable {
             return BlockCondition::Resolved;
         }
-        let mut is_certain = is_durable;
+        let (mut is_certain, view) = (is_durable, self.node.follower.get_view().clone());
+        let mut silent_ids =
+            BTreeSet::from_iter(self.node.groups.lock(group).get_row().iter_holders().map(|(id, _)| id));
         for source in self.fetcher.list_sources(group, phase) {
+            let server_id = source.peer.server_id;
             match self.fetcher.fetch_extents(&source, vec![block], FetchPurpose::Foreground).await {
                 Ok(_) => return BlockCondition::Resolved,
-                Err(refusal) => is_certain &= matches!(refusal, PeerRefusal::Corrupt | PeerRefusal::NotCovered),
+                Err(PeerRefusal::Corrupt | PeerRefusal::NotCovered) => {
+                    let member =
+                        view.servers.get(&server_id).map(|row| Member { server_id, incarnation: row.incarnation });
+                    answers.confirming_members.extend(member);
+                    silent_ids.remove(&server_id);
+                }
+                Err(_) => is_certain = false,
             }
         }
+        answers.silent_ids.extend(silent_ids);
         if is_certain { BlockCondition::Unrepairable } else { BlockCondition::Unknown }
     }
 }

@@ -21,6 +21,7 @@ use futures::{StreamExt, stream};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::group::LockedGroup;
 use crate::maintenance::repair::Repairer;
 use crate::map::follower::View;
 use crate::migration::pacer::{Activity, Fetch, Priority};
@@ -219,6 +220,7 @@ impl Backfill {
     }
 
     pub async fn run_backfill(self: Arc<Self>) {
+        let _partial_copies = spawn_owned(self.clone().report_partial_copies());
         let mut reported_refusals = Vec::new();
         loop {
             let epoch = self.node.follower.get_view().epoch;
@@ -315,7 +317,7 @@ impl Backfill {
             let locked = self.node.groups.lock(group);
             locked.get_serving_configuration()?;
             if locked.get_gaps().is_empty() {
-                self.report_complete(group, locked.get_phase().epoch);
+                self.report_coverage(group, &locked);
                 return None;
             }
             let (row, view) = (locked.get_row(), self.node.follower.get_view());
@@ -392,7 +394,7 @@ impl Backfill {
             let mut locked = self.node.groups.lock_in_phase(group, phase)?;
             locked.commit_update(Update::Cover(versions), Vec::new()).ok()?;
             if locked.get_gaps().is_empty() {
-                self.report_complete(group, phase.epoch);
+                self.report_coverage(group, &locked);
             }
             Some(())
         };
@@ -456,12 +458,30 @@ impl Backfill {
         Some(CopyOutcome::Stored)
     }
 
-    /// Tells the map service that `group` has no gap in the configuration of `epoch`, once that is durable.
-    fn report_complete(self: &Arc<Self>, group: GroupIndex, epoch: Epoch) {
-        if self.repairer.has_missing_payloads(group) {
+    /// Withdraws this member's completeness in the groups that lack payloads, so that no former member is released.
+    async fn report_partial_copies(self: Arc<Self>) {
+        loop {
+            let groups = self.repairer.list_groups_with_missing_payloads();
+            for group in groups.iter().filter(|group| self.node.groups.contains(**group)) {
+                let locked = self.node.groups.lock(*group);
+                if locked.get_serving_configuration().is_some() && locked.get_gaps().is_empty() {
+                    self.report_coverage(*group, &locked);
+                }
+            }
+            let delay = if groups.is_empty() { Duration::MAX } else { REPORT_INTERVAL };
+            _ = timeout(delay, self.repairer.payloads_missing.notified()).await;
+        }
+    }
+
+    /// Tells the map service that `group` has no gap in its current configuration, once that is durable.
+    fn report_coverage(self: &Arc<Self>, group: GroupIndex, locked: &LockedGroup<'_>) {
+        let (row, own_id) = (locked.get_row(), self.node.identity.server_id);
+        let is_recorded_as_partial = !row.iter_holders().any(|holder| holder == (own_id, true))
+            && row.past_ranges.iter().all(|range| range.holder_ids.contains(&own_id));
+        if is_recorded_as_partial && self.repairer.has_missing_payloads(group) {
             return;
         }
-        let backfill = self.clone();
+        let (backfill, epoch) = (self.clone(), locked.get_phase().epoch);
         self.completeness_reports
             .submit((group, epoch), move |groups| backfill.clone().send_completeness_report(groups));
     }
@@ -469,13 +489,12 @@ impl Backfill {
     async fn send_completeness_report(self: Arc<Self>, mut groups: Vec<(GroupIndex, Epoch)>) -> Vec<()> {
         groups.sort_unstable();
         groups.dedup();
+        let (partial_groups, groups) =
+            groups.into_iter().partition(|(group, _)| self.repairer.has_missing_payloads(*group));
+        let report = ReportComplete { member: self.node.identity, groups, partial_groups };
         if self.node.groups.store.sync_all().await.is_ok() {
             // The call fails only for reasons that also stop the map follower, and with it the server.
-            let _ = self
-                .node
-                .map_service
-                .call_leader(&ReportComplete { member: self.node.identity, groups }, CALL_TIMEOUT)
-                .await;
+            let _ = self.node.map_service.call_leader(&report, CALL_TIMEOUT).await;
         }
         sleep(REPORT_INTERVAL).await;
         Vec::new()

@@ -85,6 +85,7 @@ impl Stager {
         let mut locked = self.node.groups.lock(group);
         let (update, copy) = locked.finish_staging(tail, missing_versions)?;
         locked.commit_update(update, Vec::new()).ok()?;
-        Some(StagedCopy { is_complete: copy.is_complete && !self.repairer.has_missing_payloads(group) })
+        let is_partial = copy.is_complete && self.repairer.has_missing_payloads(group);
+        Some(StagedCopy { is_complete: copy.is_complete && !is_partial, is_partial })
     }
 }

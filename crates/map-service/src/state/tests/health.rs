@@ -19,7 +19,7 @@ impl Cluster {
         self.apply(Operation::ReportProgress { activations: vec![request], completions: Vec::new() });
     }
 
-    fn may_stop(&self, indexes: &[u32]) -> bool {
+    pub(super) fn may_stop(&self, indexes: &[u32]) -> bool {
         check_stop(
             &self.state,
             &Vec::from_iter(indexes.iter().copied().map(get_name)),

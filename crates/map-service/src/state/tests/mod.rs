@@ -2,6 +2,7 @@
 
 mod administration;
 mod coding;
+mod copies;
 mod credentials;
 mod formats;
 mod health;
@@ -176,6 +177,7 @@ impl Cluster {
             base_version,
             coordinator_log_end: Some(Version::ZERO),
             is_complete,
+            is_partial: [false; 3],
         };
         Some(ActivateProposals { coordinator: proposal.coordinator_candidates[0], activations: vec![activation] })
     }
@@ -189,7 +191,11 @@ impl Cluster {
         let configurations =
             self.state.map.iter_groups().filter_map(|(index, group)| Some((index, group.configuration.as_ref()?)));
         let reports = configurations.flat_map(|(index, active)| {
-            active.members.map(|member| ReportComplete { member, groups: vec![(index, active.epoch)] })
+            active.members.map(|member| ReportComplete {
+                member,
+                groups: vec![(index, active.epoch)],
+                partial_groups: Vec::new(),
+            })
         });
         reports.collect()
     }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use epochfs_protocol::admin::{DiagnosisKind, SetMaintenance};
+use epochfs_protocol::admin::{DiagnosisKind, ListDamagedGroups, SetMaintenance};
 use epochfs_protocol::disks::{DiskChange, DiskReport, DiskState};
 use epochfs_runtime::{Disk, DiskFaults, MemoryDisk};
 use futures::future::{join, join_all};
@@ -154,7 +154,8 @@ fn has_bytes(disk: &MemoryDisk, bytes: &[u8]) -> bool {
     disk.has_durable_content(|content| memmem::find(content, bytes).is_some())
 }
 
-/// One disk dies in each of a group's three members. Only the data that had all three copies on those disks is lost.
+/// One disk dies in each of a group's three members. Only the data that had all three copies on those disks is lost,
+/// also after `discard-lost-data`.
 pub(in crate::scenarios) async fn dead_disks_in_three_servers(injector: Arc<Injector>) {
     const CHUNK_BYTES: usize = 16 << 10;
     let cluster = &injector.cluster;
@@ -178,6 +179,13 @@ pub(in crate::scenarios) async fn dead_disks_in_three_servers(injector: Arc<Inje
     for (node, index) in nodes.iter().zip(indexes) {
         wait_for_disk(cluster, node, index, |disk| disk.state == DiskState::Failed).await;
     }
+    for _ in 0..10 {
+        let groups = cluster.call_map_service(&ListDamagedGroups).await;
+        assert!(groups.iter().all(|group| !group.down_server_names.is_empty()), "false loss: {groups:?}");
+        sleep(POLL_INTERVAL).await;
+    }
+    let group_count = cluster.create_admin_client().discard_lost_data(false).await.expect("the services are up");
+    assert_eq!(group_count, 0, "false loss: groups that have all versions were discarded");
     for (chunk, offset) in intact_chunks {
         check_range(cluster, FILE_PATH, offset, chunk).await;
     }
