@@ -28,14 +28,15 @@ mod size_bounds;
 mod size_watch;
 mod sync;
 mod watched_pages;
+mod writable_pages;
 mod write;
 mod write_fence;
 mod write_turns;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
+use std::sync::{Arc, Weak};
 
 use epochfs_map::Layout;
 use epochfs_protocol::metadata::{Attributes, Contents, GetAttributes, InodeId, Lease, SizeCommit};
@@ -56,6 +57,7 @@ use self::lease_queue::LeaseQueue;
 use self::locks::LockState;
 use self::range_recovery::RangeRecovery;
 use self::size::SizeState;
+pub(crate) use self::writable_pages::WritablePages;
 use self::write_turns::WriteTurns;
 use crate::Error;
 use crate::session::Session;
@@ -114,6 +116,8 @@ struct State {
     size: SizeState,
     invalidation: InvalidationState,
     buffer: WriteBuffer,
+    /// The guards of an external cache own them.
+    writable_pages: Weak<WritablePages>,
     /// The result of the latest truncation that the service has announced.
     write_fence: Option<Contents>,
     /// The token from the last refusal of an append.
@@ -144,6 +148,7 @@ impl Inode {
             size: SizeState::new(contents),
             invalidation: InvalidationState::default(),
             buffer: WriteBuffer::default(),
+            writable_pages: Weak::new(),
             write_fence: None,
             append_token: None,
             flush_timer: None,
@@ -195,7 +200,10 @@ impl Inode {
     }
 
     pub fn merge_attributes(&self, attributes: Attributes) -> Attributes {
-        self.state.lock().size.merge_attributes(attributes)
+        let mut state = self.state.lock();
+        let attributes = state.size.merge_attributes(attributes);
+        let allocated_bytes = attributes.allocated_bytes.saturating_add(state.count_writable_page_bytes());
+        Attributes { allocated_bytes: allocated_bytes.min(attributes.size), ..attributes }
     }
 
     /// Records the reply to a query that was sent at `epoch`, after [`Self::merge_attributes`] has.

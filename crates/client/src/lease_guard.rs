@@ -9,6 +9,7 @@ use epochfs_protocol::metadata::Lease;
 use futures::future::select_all;
 use tokio::sync::{oneshot, watch};
 
+use crate::inode::WritablePages;
 use crate::session::Session;
 use crate::watch::Watch;
 
@@ -33,11 +34,12 @@ pub struct LeaseGuard {
     recall: watch::Receiver<bool>,
     lock: Option<Arc<GuardedLock>>,
     pub(crate) watch: Option<Arc<Watch>>,
+    pub(crate) writable_pages: Option<Arc<WritablePages>>,
 }
 
 impl LeaseGuard {
     pub(crate) fn new(lease: Lease, session: Arc<Session>, recall: watch::Receiver<bool>) -> Self {
-        Self { lease, session, recall, lock: None, watch: None }
+        Self { lease, session, recall, lock: None, watch: None, writable_pages: None }
     }
 
     pub(crate) fn add_lock(self, lock: GuardedLock) -> Self {
@@ -54,7 +56,10 @@ impl LeaseGuard {
     }
 
     /// Records that the writable pages of `range` were filled with `chunks`, for [`crate::File::write_pages`].
+    ///
+    /// Until the guard is dropped, they count as data for `st_blocks`, `SEEK_DATA` and `SEEK_HOLE`.
     pub fn record_pages(&self, range: Range<u64>, chunks: &[Bytes]) {
+        self.writable_pages.iter().for_each(|pages| pages.add_range(range.clone()));
         self.watch.iter().for_each(|watch| watch.record_pages(range.clone(), chunks));
     }
 

@@ -225,9 +225,15 @@ impl CallInspector {
             let mut buffer = Buffer::allocate(length);
             read_memory(thread_id, address, &mut buffer).map(|()| buffer.into_bytes())
         };
-        match self.try_block_fuse_thread() {
+        // A fault of a mapped page can wait for the cluster, and the request's task must notice a kill meanwhile.
+        let buffer = RemoteIoVec { base: address as usize, len: length };
+        if !self.files_by_thread_id.lock().contains_key(&thread_id) {
+            self.open_syscall_file(thread_id);
+        }
+        let is_private = self.has_private_pages(thread_id, &[buffer]) == Some(true);
+        match self.try_block_fuse_thread().filter(|_| is_private) {
             Some(_permit) => copy(),
-            None => epochfs_runtime::run_blocking(copy).await,
+            None => crate::kernel_calls::run_kernel_call(copy).await,
         }
     }
 

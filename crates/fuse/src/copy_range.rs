@@ -74,7 +74,7 @@ impl OpenFile {
             return Err(Errno::EOPNOTSUPP);
         }
         self.check_lost_pages()?;
-        file.write_chunks(offset, chunks).await.map(|()| length).map_err(convert_error)
+        file.write_until_full(offset, chunks).await.map(|end_offset| end_offset - offset).map_err(convert_error)
     }
 
     async fn read_for_copy(&self, range: Range<u64>) -> Result<Vec<Bytes>, Errno> {

@@ -5,16 +5,19 @@ import errno
 import mmap
 import os
 import resource
+import signal
+import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 from harness.access import use_identity
-from harness.cluster import get_json, get_mount_path, get_mount_point, start_cluster
+from harness.cluster import get_json, get_mount_path, get_mount_point, list_names, signal_nodes, start_cluster
+from harness.commands import create_quota_tree
 from harness.environment import MIB, STATE_DIRECTORY
-from harness.files import read_file
-from harness.processes import run_program
+from harness.files import read_file, write_file
+from harness.processes import poll_until, run_program, start_process, wait_until
 from harness.replacement import replace_first_mount
 
 LIBRARY_PATH = STATE_DIRECTORY / "libepochfs_preload.so"
@@ -93,6 +96,67 @@ def test_write_of_another_user_clears_the_setuid_bit():
     with use_identity(1000):
         assert pwrite(descriptor, b"1", 0) == 1
     assert os.stat(get_mount_path(1, "file")).st_mode & 0o7777 == 0o777
+
+
+def test_setuid_bit_is_cleared_before_the_write_unless_the_caller_has_cap_fsetid():
+    pwrite = start_mounts()
+    descriptor = os.open(create_quota_tree("tree", "--bytes", "1MiB") / "file", os.O_RDWR | os.O_CREAT)
+    assert pwrite(descriptor, b"1", 0) == 1
+    os.fchmod(descriptor, 0o4777)
+    assert pwrite(descriptor, b"2", 0) == 1
+    assert os.fstat(descriptor).st_mode & 0o7777 == 0o4777
+    # A refused write shows the order.
+    with use_identity(1000):
+        assert pwrite(descriptor, bytes(2 * MIB), 0) == -errno.EDQUOT
+    assert os.fstat(descriptor).st_mode & 0o7777 == 0o777
+
+    for statement in ("os.pwrite(descriptor, b'3', 0)", "os.posix_fallocate(descriptor, 0, 10)"):
+        os.fchmod(descriptor, 0o4777)
+        script = f"import os; descriptor = os.open('{get_mount_path(0, 'tree/file')}', os.O_RDWR); {statement}"
+        options = ["--bounding-set=-fsetid", "--inh-caps=-fsetid", "env", f"LD_PRELOAD={LIBRARY_PATH}"]
+        run_program("setpriv", *options, sys.executable, "-c", script)
+        assert os.fstat(descriptor).st_mode & 0o7777 == 0o777, statement
+
+
+def test_write_whose_later_part_fails_returns_its_count():
+    pwrite = start_mounts()
+    descriptor = os.open(create_quota_tree("tree", "--bytes", "10MiB") / "file", os.O_RDWR | os.O_CREAT)
+    assert pwrite(descriptor, b"a", 0) == 1
+    count = pwrite(descriptor, b"b" * 64 * MIB, 0)
+    assert 0 < count <= 10 * MIB
+    assert pwrite(descriptor, b"b" * (64 * MIB - count), count) == -errno.EDQUOT
+    assert read_file(get_mount_path(1, "tree/file")) == b"b" * count
+
+
+def test_write_is_a_cancellation_point():
+    start_mounts()
+    program_path = STATE_DIRECTORY / "cancelled_writer"
+    run_program("gcc", "-O2", "-pthread", "-o", program_path, Path(__file__).with_name("cancelled_writer.c"))
+    run_program("env", f"LD_PRELOAD={LIBRARY_PATH}", program_path, get_mount_path(0, "file"), timeout=60)
+
+
+def test_killed_write_from_an_uncached_mapping_ends_during_an_outage():
+    pwrite = start_mounts()
+    write_file(get_mount_path(1, "input"), b"i" * 1000)
+    (ready_reader, ready_writer), (start_reader, start_writer) = os.pipe(), os.pipe()
+
+    def copy_input():
+        descriptor = open_file(pwrite)
+        os.fsync(descriptor)
+        mapping = mmap.mmap(os.open(get_mount_path(0, "input"), os.O_RDONLY), 0, access=mmap.ACCESS_COPY)
+        os.write(ready_writer, b"1")
+        os.read(start_reader, 1)
+        pwrite(descriptor, ctypes.addressof(ctypes.c_char.from_buffer(mapping)), 1)
+
+    server_names, pid = list_names("storage"), start_process(copy_input)
+    os.close(ready_writer)
+    assert os.read(ready_reader, 1)
+    signal_nodes(signal.SIGSTOP, server_names)
+    os.write(start_writer, b"1")
+    # The second argument of the `ioctl` is the command.
+    wait_until(lambda: " 0xc020ef01 " in Path(f"/proc/{pid}/syscall").read_text(), 60, "the write")
+    os.kill(pid, signal.SIGKILL)
+    assert poll_until(lambda: os.waitpid(pid, os.WNOHANG)[0] == pid, 40), "the process still exists after SIGKILL"
 
 
 def test_stores_to_a_mapping_and_writes_keep_each_other():

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::ops::Range;
 use std::sync::Arc;
 
-use epochfs_data_client::split_into_requests;
+use epochfs_data_client::{DataError, split_into_requests};
 use epochfs_protocol::metadata::{
     Allocate, Contents, GetStatistics, MAX_STORED_RANGE_COUNT, MetadataError, Operation, WrittenRanges,
 };
@@ -22,6 +22,8 @@ use crate::session::retry_while_credits_are_held;
 const MAX_TRACKED_RANGE_COUNT: usize = 1024;
 /// Upper limit of the requests with which an allocation looks for existing data. It reserves the rest of its range.
 const MAX_PROBE_COUNT: usize = 1 << 20;
+/// Upper limit of the probed ranges that one search splits because they have both data and holes.
+const MAX_SPLIT_COUNT: usize = 1024;
 
 /// The offsets that a client has written since all of its changes were last committed.
 #[derive(Debug, Default)]
@@ -88,9 +90,9 @@ impl Inode {
         *self.session.feature_version.lock() >= FeatureVersion::V4
     }
 
-    /// Reserves the space of `range`. Before feature version 4 it only compares the growth with the free space, and
-    /// returns false.
-    pub async fn reserve_space(self: &Arc<Self>, range: Range<u64>) -> Result<bool, Error> {
+    /// Reserves the space of `range`, with `is_zeroed` also that of its data. Before feature version 4 it only compares
+    /// the growth with the free space, and returns false.
+    pub async fn reserve_space(self: &Arc<Self>, range: Range<u64>, is_zeroed: bool) -> Result<bool, Error> {
         if !self.has_allocations() {
             let capacity = run_until_withdrawn(self.session.call_metadata(&GetStatistics)).await??.capacity;
             let growth_bytes = range.end.saturating_sub(range.start.max(self.get_latest_size()));
@@ -100,15 +102,47 @@ impl Inode {
                 Err(MetadataError::NoSpace.into())
             };
         }
-        if !range.is_empty() {
-            let data_id = self.get_layout().data_id;
-            let stored_ranges = run_until_withdrawn(self.list_stored_ranges(range.clone())).await?;
+        // Version 4 has no `is_zeroed`, and would reserve nothing for the data.
+        let needs_probes = !is_zeroed || *self.session.feature_version.lock() >= FeatureVersion::V5;
+        if needs_probes && is_zeroed {
+            // The probes miss buffered writes, which would then count twice.
+            run_until_withdrawn(self.save_writes()).await?;
+        }
+        let data_id = self.get_layout().data_id;
+        let stored_ranges = match needs_probes {
+            true => run_until_withdrawn(self.list_stored_ranges(range.clone())).await?,
+            false => Vec::new(),
+        };
+        let is_zeroed = is_zeroed && needs_probes;
+        self.send_allocation(Allocate { inode_id: self.id, range, stored_ranges, data_id, grant: None, is_zeroed })
+            .await
+            .map(|()| true)
+    }
+
+    async fn send_allocation(&self, request: Allocate) -> Result<(), Error> {
+        if !request.range.is_empty() {
             self.state.lock().size.has_allocated = true;
-            let request = Allocate { inode_id: self.id, range, stored_ranges, data_id, grant: None };
             let operation = Operation::Allocate(Box::new(request));
             retry_while_credits_are_held(|| self.session.send_mutation(operation.clone())).await?;
         }
-        Ok(true)
+        Ok(())
+    }
+
+    /// Makes `range` read as zeros, and keeps the space that [`Self::reserve_space`] has reserved with `is_zeroed`.
+    pub async fn zero_reserved_range(self: &Arc<Self>, range: Range<u64>) -> Result<(), Error> {
+        self.state.lock().size.writes.record_hole(range.clone());
+        self.punch_hole(range.clone()).await?;
+        if *self.session.feature_version.lock() < FeatureVersion::V5 {
+            return Ok(());
+        }
+        // Writes from before the punch can have been committed since the reservation, and have ended parts of it.
+        let (data_id, stored_ranges) = (self.get_layout().data_id, Vec::new());
+        let request = Allocate { inode_id: self.id, range, stored_ranges, data_id, grant: None, is_zeroed: true };
+        match self.send_allocation(request).await {
+            // Those parts stay allocated like written ones, whose writes are admitted too.
+            Err(Error::Metadata(MetadataError::NoSpace | MetadataError::QuotaExceeded)) => Ok(()),
+            result => result,
+        }
     }
 
     /// Returns parts of `range` that have data. An omitted part is reserved without need until it is written again.
@@ -119,16 +153,36 @@ impl Inode {
         if is_allocated || range.is_empty() || known.allocated_bytes == 0 && !self.state.lock().size.has_written() {
             return Vec::new();
         }
+        let stored_ranges = self.probe_stored_ranges(range).await.0;
+        stored_ranges.into_iter().take(MAX_STORED_RANGE_COUNT).collect()
+    }
+
+    /// Returns parts of `range` that have saved data, and the error of a probe that has failed.
+    pub(super) async fn probe_stored_ranges(&self, range: Range<u64>) -> (RangeSet<u64>, Option<DataError>) {
         let (layout, reader) = (self.get_layout(), self.get_reader());
         let probe_piece = async |piece: Range<u64>| {
-            let probe = self.session.resources.storage.probe_range(layout, piece.clone(), reader).await.ok()?;
-            let is_contiguous = probe.stored_bytes > 0 && piece.start + probe.stored_bytes == probe.data_end_offset;
-            is_contiguous.then_some(piece.start..probe.data_end_offset)
+            (piece.start, self.session.resources.storage.probe_range(layout, piece, reader).await)
         };
-        let pieces = stream::iter(split_into_requests(layout, range).take(MAX_PROBE_COUNT));
-        let probes = pieces.map(probe_piece).buffer_unordered(MAX_CONCURRENT_REQUEST_COUNT);
-        let stored_ranges: RangeSet<u64> = probes.filter_map(std::future::ready).collect().await;
-        stored_ranges.into_iter().take(MAX_STORED_RANGE_COUNT).collect()
+        let mut pieces = Vec::from_iter(split_into_requests(layout, range).take(MAX_PROBE_COUNT));
+        let (mut stored_ranges, mut last_error, mut split_count) = (RangeSet::new(), None, 0);
+        while !pieces.is_empty() {
+            let probes = stream::iter(std::mem::take(&mut pieces)).map(probe_piece);
+            let mut probes = probes.buffer_unordered(MAX_CONCURRENT_REQUEST_COUNT);
+            while let Some((start, result)) = probes.next().await {
+                match result.map(|probe| probe.data_end_offset - probe.stored_bytes..probe.data_end_offset) {
+                    Err(error) => last_error = Some(error),
+                    Ok(tail) if tail.is_empty() => {}
+                    Ok(tail) if tail.start == start => stored_ranges.insert(tail),
+                    // If the data is contiguous, it is all in `tail`.
+                    Ok(tail) if split_count < MAX_SPLIT_COUNT => {
+                        split_count += 1;
+                        pieces.extend([start..tail.start, tail]);
+                    }
+                    Ok(_) => {}
+                }
+            }
+        }
+        (stored_ranges, last_error)
     }
 
     /// Releases the reserved space of `range`.

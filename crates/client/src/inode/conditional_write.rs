@@ -234,7 +234,7 @@ impl Inode {
         for piece in pieces {
             let follows_volatile_size = volatile_predecessors.is_some();
             let predecessors = volatile_predecessors.take().or(predecessors);
-            match self.write_unbuffered(vec![piece.clone()], offset, chunks, predecessors, options).await {
+            match self.write_unbuffered(&mut vec![piece.clone()], offset, chunks, predecessors, options).await {
                 Err(Error::Data(DataError::Occupied(_))) => return Ok(piece.start),
                 Err(Error::Data(DataError::WriteLost)) if follows_volatile_size => {
                     return self.check_errors(known_error_count).and(Err(Error::Interrupted));
@@ -256,7 +256,7 @@ impl Inode {
         self.save_writes().await;
         let options = WriteOptions { preserved_size: Some(u64::MAX), ..Default::default() };
         for piece in pieces {
-            let result = self.write_unbuffered(vec![piece.clone()], offset, chunks, None, options).await;
+            let result = self.write_unbuffered(&mut vec![piece.clone()], offset, chunks, None, options).await;
             self.save_writes().await;
             match result {
                 Err(Error::Data(DataError::Occupied(_))) => return Ok(piece.start),

@@ -4,7 +4,9 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use epochfs_protocol::metadata::{CreditRequest, InodeId, QuotaAccount};
+use epochfs_data_client::DataError;
+use epochfs_protocol::metadata::{CreditRequest, InodeId, MetadataError, QuotaAccount};
+use epochfs_runtime::start_task;
 use epochfs_types::{MAX_FILE_SIZE_BYTES, RequestId};
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
@@ -55,7 +57,34 @@ impl Inode {
         }
         let request =
             CreditRequest { account, inode_id: self.id, range, is_append: offset.is_none(), preferred_bytes: 0 };
-        Box::pin(self.session.spend_quota_credit(request)).await.map(Some)
+        match Box::pin(self.session.spend_quota_credit(request.clone())).await {
+            Err(Error::Metadata(MetadataError::QuotaExceeded)) => Box::pin(self.admit_holes(request)).await,
+            result => result.map(Some),
+        }
+    }
+
+    /// Gets credit for only the holes that the refused `request` fills. The service grants it for allocated ones.
+    ///
+    /// It knows neither the offset of an append, nor which bytes of a sparse file are stored.
+    async fn admit_holes(self: &Arc<Self>, request: CreditRequest) -> Result<Option<CreditGuard>, Error> {
+        let inode = self.clone();
+        let size = run_until_withdrawn(start_task(async move { inode.get_size().await })).await??;
+        let range =
+            if request.is_append { size..size.saturating_add(request.range.end) } else { request.range.clone() };
+        let probe = self.probe_stored_ranges(range.start.min(size)..range.end.min(size));
+        let (stored_ranges, probe_error) = run_until_withdrawn(probe).await?;
+        self.session.observe_result(probe_error.filter(|error| *error != DataError::Unreadable).map_or(Ok(()), Err))?;
+        if range.end > MAX_FILE_SIZE_BYTES || stored_ranges.is_empty() && !request.is_append {
+            return Err(MetadataError::QuotaExceeded.into());
+        }
+        let mut guard = None;
+        for hole in stored_ranges.gaps(&range) {
+            // A recall of the credits waits for the guard.
+            drop(guard.take());
+            let request = CreditRequest { range: hole, is_append: false, ..request.clone() };
+            guard = Some(self.session.spend_quota_credit(request).await?);
+        }
+        Ok(guard)
     }
 
     async fn refresh_quota(self: &Arc<Self>, old_quota_id: Option<InodeId>) -> Result<Option<InodeId>, Error> {

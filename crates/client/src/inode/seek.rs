@@ -36,23 +36,31 @@ fn get_data_end(layout: Layout, piece: &Range<u64>, stored_end_offset: u64) -> u
 }
 
 impl Inode {
-    pub async fn seek_data(self: &Arc<Self>, mut offset: u64) -> Result<Option<u64>, Error> {
-        let attributes = self.refresh_attributes().await?;
-        if offset >= attributes.size {
+    pub async fn seek_data(self: &Arc<Self>, offset: u64) -> Result<Option<u64>, Error> {
+        // In this order, the search finds the pages that are written and dropped meanwhile.
+        let page_offset = self.find_writable_pages(offset).map(|pages| pages.start.max(offset));
+        let size = self.refresh_attributes().await?.size;
+        let page_offset = page_offset.filter(|page_offset| *page_offset < size);
+        Ok(self.seek_stored_data(offset, page_offset.unwrap_or(size)).await?.or(page_offset))
+    }
+
+    /// Returns the first offset in `offset..limit` that may have stored data.
+    async fn seek_stored_data(self: &Arc<Self>, mut offset: u64, limit: u64) -> Result<Option<u64>, Error> {
+        if offset >= limit {
             return Ok(None);
         }
         let _lease_guard = self.begin_search().await?;
         let (layout, storage) = (self.get_layout(), &self.session.resources.storage);
         // The probes before a query cost as many requests as the query.
         let mut piece_count = storage.count_servers().max(MAX_CONCURRENT_REQUEST_COUNT);
-        while offset < attributes.size {
-            let pieces = split_into_requests(layout, offset..attributes.size).take(piece_count);
-            let end_offset = pieces.last().map_or(attributes.size, |piece| piece.end);
+        while offset < limit {
+            let pieces = split_into_requests(layout, offset..limit).take(piece_count);
+            let end_offset = pieces.last().map_or(limit, |piece| piece.end);
             let found = self.search_pieces(offset..end_offset, |piece, data_end| data_end > piece.start).await?;
-            if found.is_some() || end_offset == attributes.size {
+            if found.is_some() || end_offset == limit {
                 return Ok(found.map(|data_range| data_range.start));
             }
-            offset = self.skip_hole(end_offset, attributes.size).await;
+            offset = self.skip_hole(end_offset, limit).await;
             if offset == end_offset {
                 piece_count *= 2;
             }
@@ -60,15 +68,26 @@ impl Inode {
         Ok(None)
     }
 
-    pub async fn seek_hole(self: &Arc<Self>, offset: u64) -> Result<Option<u64>, Error> {
-        let attributes = self.refresh_attributes().await?;
-        if offset >= attributes.size {
+    pub async fn seek_hole(self: &Arc<Self>, mut offset: u64) -> Result<Option<u64>, Error> {
+        let size = self.refresh_attributes().await?.size;
+        if offset >= size {
             return Ok(None);
         }
-        let _lease_guard = self.begin_search().await?;
-        let end_offset = attributes.size.min(offset + get_search_interval(self.get_layout()));
-        let found = self.search_pieces(offset..end_offset, |piece, data_end| data_end < piece.end).await?;
-        Ok(Some(found.map_or(attributes.size, |data_range| data_range.end)))
+        while offset < size {
+            let pages = self.find_writable_pages(offset).unwrap_or(size..size);
+            let limit = pages.start.clamp(offset, size);
+            if offset < limit {
+                let _lease_guard = self.begin_search().await?;
+                let end_offset = limit.min(offset + get_search_interval(self.get_layout()));
+                match self.search_pieces(offset..end_offset, |piece, data_end| data_end < piece.end).await? {
+                    Some(data_range) => return Ok(Some(data_range.end)),
+                    None if end_offset < limit => break,
+                    None => {}
+                }
+            }
+            offset = pages.end;
+        }
+        Ok(Some(size))
     }
 
     /// Returns a lower bound of the bytes of `range` that lie outside holes. The writes must be saved.

@@ -160,6 +160,21 @@ impl SizeState {
         })
     }
 
+    /// Returns a report that changes neither the size nor the times.
+    pub fn build_empty_commit(&self, epoch: Epoch) -> Option<SizeCommit> {
+        self.attributes.map(|known| SizeCommit {
+            contents: self.bounds.contents,
+            end_offset: 0,
+            written_bytes: 0,
+            modification_time: known.modification_time.min(known.change_time),
+            epoch,
+            deferred_changes: None,
+            freed_bytes: 0,
+            has_lost_write: false,
+            written_ranges: Default::default(),
+        })
+    }
+
     pub fn record_commit(&mut self, cursor: ChangeCursor) {
         if !self.is_committed(cursor) {
             self.committed = cursor;

@@ -158,7 +158,7 @@ impl Session {
                 if matches!(notification, Notification::QuerySizeAfterLoss { .. }) {
                     self.writer.discard_pending_acknowledgements();
                 }
-                let uncommitted = self.find_inode(inode_id).and_then(|inode| inode.get_uncommitted());
+                let uncommitted = self.find_inode(inode_id).and_then(|inode| inode.build_size_report());
                 self.call_metadata(&ReportSize { query_id, uncommitted }).await
             }
             Notification::ExchangeTimestamps { inode_id, handle_id, minimum_timestamp, query_id } => {

@@ -33,7 +33,7 @@ const SHARED_FLAG: u64 = 1 << 61;
 
 impl CallInspector {
     /// Returns true only if `buffers` are private memory of `thread_id`. Unlike its `maps`, that is quick to read.
-    fn has_private_pages(&self, thread_id: u32, buffers: &[RemoteIoVec]) -> Option<bool> {
+    pub(super) fn has_private_pages(&self, thread_id: u32, buffers: &[RemoteIoVec]) -> Option<bool> {
         let files = self.files_by_thread_id.lock().get(&thread_id)?.clone();
         let pagemap =
             files.pagemap.get_or_init(|| File::open(find_thread_path(thread_id, "pagemap")?).ok()).as_ref()?;

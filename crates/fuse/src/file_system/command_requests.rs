@@ -13,13 +13,19 @@ use serde_json::Value;
 use super::FileSystem;
 use crate::caller::Caller;
 use crate::commands::{CheckpointCheck, Command, Query, RemovalCheck};
-use crate::credentials::read_user;
+use crate::credentials::{has_other_user, read_user};
 use crate::dispatcher::send_ok;
 use crate::extended_attributes::send_value;
 use crate::kernel_inodes::convert_deleted_directory;
 use crate::mount_state::MountState;
 
 impl Caller {
+    /// Refuses a request with the credentials of another user. overlayfs sends its mounter's without a permission check.
+    fn check_identity(self) -> Result<(), Errno> {
+        let is_foreign = self.user_id.is_some_and(|user_id| has_other_user(self.thread_id, user_id));
+        if is_foreign { Err(Errno::EACCES) } else { Ok(()) }
+    }
+
     /// Returns the user for whom the service makes all permission checks, or `None` if capabilities override them all.
     fn read_checked_user(self) -> Result<Option<User>, Error> {
         // An ID-mapped mount hides the caller.
@@ -97,6 +103,7 @@ impl FileSystem {
         let (caller, inode_id, locator): (Caller, _, _) =
             (request.into(), InodeId(self.state.resolve_node(node).0), self.locator.clone());
         let operation = async move |state: Arc<MountState>| {
+            caller.check_identity()?;
             Ok(match query {
                 Query::CheckTreeRemoval => encode_result(state.check_tree_removal(caller, inode_id).await),
                 Query::CheckCheckpoint { expected_file_count } => {
@@ -140,7 +147,10 @@ impl FileSystem {
     /// `command` is the JSON of a [`Command`].
     pub(super) fn run_command(&self, request: &Request, node: INodeNo, command: &[u8], reply: ReplyEmpty) {
         let Ok(command) = serde_json::from_slice(command) else { return reply.error(Errno::EOPNOTSUPP) };
-        let (caller, inode_id) = (request.into(), InodeId(self.state.resolve_node(node).0));
+        let (caller, inode_id) = (Caller::from(request), InodeId(self.state.resolve_node(node).0));
+        if let Err(errno) = caller.check_identity() {
+            return reply.error(errno);
+        }
         let call = async move |state: Arc<MountState>| state.run_command(caller, inode_id, command).await;
         self.call_client(request, reply, call, send_ok);
     }

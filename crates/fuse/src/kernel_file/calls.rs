@@ -19,6 +19,8 @@ use crate::thread_progress::wait_until_woken;
 
 /// An invalidation writes dirty pages one by one. From this length on, it is faster to start their writeback first.
 const MIN_WRITEBACK_BYTES: u64 = 256 * 1024;
+/// Longest wait of an open for the writes of dirty pages, which can depend on the cluster.
+const WRITEBACK_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// It is random, so that no access time of a file is taken for a stamp.
 static STAMP_OFFSET: LazyLock<u64> = LazyLock::new(|| epochfs_runtime::get_random_u64() % STAMP_COUNT);
@@ -48,10 +50,10 @@ pub(super) fn run_null_read(file: &OwnedFd, range: &Range<u64>) -> io::Result<()
 }
 
 #[allow(unsafe_code)]
-fn start_writeback(file: &OwnedFd, range: &Range<u64>) {
+fn sync_file_range(file: &OwnedFd, range: &Range<u64>, flags: u32) {
     let (offset, length) = (range.start as i64, (range.end - range.start) as i64);
     // SAFETY: the call has no pointer argument.
-    unsafe { libc::sync_file_range(file.as_raw_fd(), offset, length, libc::SYNC_FILE_RANGE_WRITE) };
+    unsafe { libc::sync_file_range(file.as_raw_fd(), offset, length, flags) };
 }
 
 impl KernelFile {
@@ -113,11 +115,30 @@ impl KernelFile {
         }
     }
 
+    /// Writes the dirty pages for a new reader. Its first read would write them too, and so change the file's times.
+    pub async fn write_dirty_pages(self: &Arc<Self>, mount: &Arc<MountState>) {
+        if !self.state.lock().cache.may_have_dirty_pages() {
+            return;
+        }
+        let write = |path: &_| {
+            let flags =
+                libc::SYNC_FILE_RANGE_WAIT_BEFORE | libc::SYNC_FILE_RANGE_WRITE | libc::SYNC_FILE_RANGE_WAIT_AFTER;
+            let file = open_for_reading(path)?;
+            // The length 0 stands for the whole file. On some kernels, only a read waits for the requests.
+            sync_file_range(&file, &(0..0), flags);
+            run_null_read(&file, &(0..1 << 30)).ok()
+        };
+        let writeback = self.run_with_descriptor(mount, (OwnCall::Other, false), write);
+        tokio::time::timeout(WRITEBACK_TIMEOUT, writeback).await.ok();
+    }
+
     async fn invalidate_pages(self: &Arc<Self>, mount: &Arc<MountState>, range: Range<u64>) -> CallResult {
         let may_be_dirty = self.state.lock().cache.may_have_dirty_pages();
         if may_be_dirty && range.end - range.start >= MIN_WRITEBACK_BYTES {
             let range = range.clone();
-            let write = move |path: &_| open_for_reading(path).map(|file| start_writeback(&file, &range));
+            let write = move |path: &_| {
+                open_for_reading(path).map(|file| sync_file_range(&file, &range, libc::SYNC_FILE_RANGE_WRITE))
+            };
             self.run_with_descriptor(mount, (OwnCall::Other, false), write).await;
         }
         mount.notifier.invalidate_range(self.inode_id, range).await;

@@ -3,6 +3,8 @@
 //! FUSE passes such a call on as a plain write at the kernel's size. The mount watches the file's size, so that includes
 //! their returned writes. A request at that offset replaces no data of their running ones, and its call can be repeated.
 
+use std::sync::atomic::Ordering;
+
 use bytes::Bytes;
 use epochfs_runtime::run_blocking;
 use fuser::Errno;
@@ -89,6 +91,7 @@ impl CallRequest {
         let mut written_end_offset = offset;
         if may_append {
             written_end_offset = file.write_into_hole(offset, vec![data.clone()]).await.map_err(convert_error)?;
+            self.stored_end_offset.fetch_max(written_end_offset, Ordering::Relaxed);
             if written_end_offset == end_offset {
                 return Ok(end_offset);
             }
@@ -98,7 +101,9 @@ impl CallRequest {
             }
         }
         let data = data.slice((written_end_offset - offset) as usize..);
-        file.write(written_end_offset, data).await.map(|()| end_offset).map_err(convert_error)
+        let end_offset = file.write_until_full(written_end_offset, vec![data]).await.map_err(convert_error)?;
+        self.stored_end_offset.fetch_max(end_offset, Ordering::Relaxed);
+        Ok(end_offset)
     }
 
     async fn find_io_uring_append_flag(&self, system_call: Option<SystemCall>) -> Option<bool> {

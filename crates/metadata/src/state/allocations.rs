@@ -46,6 +46,8 @@ pub struct AllocationTotals {
 pub struct AllocationPlan {
     pub layout: Layout,
     pub pieces: Vec<Piece>,
+    /// The bytes of the unwritten `pieces` that replace data, and so count for the quotas already.
+    pub replaced_bytes: u64,
     /// Whether the reservation of the file's tree has that space.
     pub is_reserved: bool,
 }
@@ -163,7 +165,7 @@ impl State {
         }
     }
 
-    /// Returns the pieces for the offsets of `request` that are not allocated yet.
+    /// Returns the pieces for the offsets of `request` that are not allocated yet, or whose data it zeroes.
     pub fn plan_allocation(&self, request: &Allocate) -> StateResult<AllocationPlan> {
         let (inode, range) = (self.get_inode(request.inode_id)?, &request.range);
         if inode.is_directory() {
@@ -171,9 +173,18 @@ impl State {
         }
         let layout = inode.get_data()?.contents.layout;
         let mut gaps = RangeSet::from_iter([range.clone()]);
-        self.list_pieces(layout.data_id, range)?.iter().for_each(|piece| gaps.remove(piece.start..piece.end));
         let stored_ranges = request.stored_ranges.iter().filter(|_| request.data_id == layout.data_id).cloned();
-        let stored_ranges = RangeSet::from_iter(stored_ranges);
+        let (mut stored_ranges, mut replaced_bytes) = (RangeSet::from_iter(stored_ranges), 0);
+        for piece in self.list_pieces(layout.data_id, range)? {
+            match request.is_zeroed && piece.is_written {
+                true => stored_ranges.insert(piece.start..piece.end),
+                false => gaps.remove(piece.start..piece.end),
+            }
+        }
+        if request.is_zeroed {
+            let replaced_ranges = std::mem::take(&mut stored_ranges);
+            replaced_bytes = replaced_ranges.intersection(&gaps).map(|range| range.end - range.start).sum();
+        }
         let mut pieces = Vec::new();
         for gap in gaps {
             let stored_parts = stored_ranges.overlapping(&gap).map(|stored| Piece {
@@ -185,7 +196,7 @@ impl State {
             let holes = stored_ranges.gaps(&gap);
             pieces.extend(holes.map(|Range { start, end }| Piece { start, end, is_written: false }));
         }
-        let plan = AllocationPlan { layout, pieces, is_reserved: false };
+        let plan = AllocationPlan { layout, pieces, replaced_bytes, is_reserved: false };
         Ok(AllocationPlan { is_reserved: self.fits_reservation(&inode, plan.sum_unwritten_bytes()), ..plan })
     }
 
@@ -193,10 +204,13 @@ impl State {
         let (inode_id, range) = (request.inode_id, &request.range);
         self.check_writer(inode_id, session_id)?;
         let plan = self.plan_allocation(request)?;
+        if request.is_zeroed {
+            self.record_hole_punch(session_id, inode_id)?;
+        }
         if plan.pieces.is_empty() {
             return Ok(());
         }
-        self.check_allocation_quota(session_id, inode_id, plan.sum_unwritten_bytes())?;
+        self.check_allocation_quota(session_id, inode_id, plan.sum_unwritten_bytes() - plan.replaced_bytes)?;
         let grant = request.grant.filter(|_| !self.is_full).ok_or(MetadataError::NoSpace)?;
         require(
             grant.data_id == plan.layout.data_id
@@ -213,7 +227,13 @@ impl State {
         let Allocation { start_offset, end_offset, .. } = &mut data.allocation;
         *start_offset = if data.piece_count == 0 { range.start } else { range.start.min(*start_offset) };
         *end_offset = range.end.max(*end_offset);
-        let mut new_pieces = [plan.pieces, old_pieces.clone()].concat();
+        let mut new_pieces = plan.pieces;
+        for piece in &old_pieces {
+            match (request.is_zeroed && piece.is_written, piece.split_around(range)) {
+                (true, [before, _, after]) => new_pieces.extend([before, after]),
+                (false, _) => new_pieces.push(*piece),
+            }
+        }
         new_pieces.sort_unstable_by_key(|piece| piece.start);
         self.replace_pieces(data, &old_pieces, new_pieces);
         self.put_inode(inode_id, &inode);
@@ -231,6 +251,16 @@ impl State {
         let data = inode.get_data_mut()?;
         data.has_shared_hole_punch |= self.open_files[&inode_id].has_other_session(session_id);
         self.release_allocation(data, range)?;
+        self.put_inode(inode_id, &inode);
+        Ok(())
+    }
+
+    /// Keeps the reports of writes from before a hole punch from releasing the space that is reserved for the hole.
+    fn record_hole_punch(&mut self, session_id: SessionId, inode_id: InodeId) -> StateResult<()> {
+        let mut inode = self.get_inode(inode_id)?;
+        let data = inode.get_data_mut()?;
+        data.has_shared_hole_punch |= self.open_files[&inode_id].has_other_session(session_id);
+        self.invalidate_stored_ranges(data)?;
         self.put_inode(inode_id, &inode);
         Ok(())
     }

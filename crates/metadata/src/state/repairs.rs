@@ -131,9 +131,11 @@ impl State {
     fn advance_repairs(&mut self, inode_id: InodeId, mut inode: Inode) -> StateResult<()> {
         let status = self.get_status(inode_id);
         if status.needs_trim && status.truncation.is_none() && status.size_recovery.is_none() {
+            // A replacement of the data would release its allocated ranges.
+            let keeps_data = inode.get_data()?.piece_count > 0 && self.get_feature_version() >= FeatureVersion::V5;
             // Every handle gets the new contents with the reply that it is waiting for.
             match inode.size {
-                0 => self.replace_data(inode_id, &mut inode)?,
+                0 if !keeps_data => self.replace_data(inode_id, &mut inode)?,
                 size => self.start_truncation(inode_id, &mut inode, size, u64::MAX, true)?,
             }
             self.update_status(inode_id, |status| status.needs_trim = false);

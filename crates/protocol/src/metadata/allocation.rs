@@ -27,6 +27,9 @@ pub struct Allocate {
     pub data_id: DataId,
     /// Set by the leader.
     pub grant: Option<SpaceGrant>,
+    /// Whether the client zeroes `range`. Its data then needs reserved space too, but no further quota.
+    #[serde(with = "epochfs_types::since_v5")]
+    pub is_zeroed: bool,
 }
 
 /// The space that the servers withhold for an [`Allocate`]. If that needs other space by now, the result is `Pending`.

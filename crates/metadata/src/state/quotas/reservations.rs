@@ -21,7 +21,7 @@ const PLAN_STRIPE_BYTES: u32 = 4096;
 pub fn plan_reservation(request: &Allocate) -> AllocationPlan {
     let layout = Layout { data_id: request.data_id, stripe_size_bytes: PLAN_STRIPE_BYTES };
     let piece = Piece { start: request.range.start, end: request.range.end, is_written: false };
-    AllocationPlan { layout, pieces: vec![piece], is_reserved: false }
+    AllocationPlan { layout, pieces: vec![piece], replaced_bytes: 0, is_reserved: false }
 }
 
 impl Quotas {
@@ -53,6 +53,7 @@ impl State {
             stored_ranges,
             data_id,
             grant: None,
+            is_zeroed: false,
         }))
     }
 

@@ -20,7 +20,7 @@ enum Unit {
 }
 
 fn open_new_file(fixture: &mut Fixture) -> TestHandle {
-    fixture.apply(Change::RaiseFeatureVersion(FeatureVersion::V4)).unwrap();
+    fixture.apply(Change::RaiseFeatureVersion(FeatureVersion::V5)).unwrap();
     fixture.open_in_new_session("file", Access::Write)
 }
 
@@ -30,9 +30,19 @@ fn allocate_range(
     range: Range<u64>,
     bytes: u64,
 ) -> Result<(), MetadataError> {
+    send_allocation(fixture, handle, range, bytes, false)
+}
+
+fn send_allocation(
+    fixture: &mut Fixture,
+    handle: TestHandle,
+    range: Range<u64>,
+    bytes: u64,
+    is_zeroed: bool,
+) -> Result<(), MetadataError> {
     let data_id = fixture.get_attributes(handle.inode_id).contents.unwrap().layout.data_id;
     let grant = Some(SpaceGrant { is_reserved: false, data_id, bytes, group_count: GROUP_COUNT });
-    let request = Allocate { inode_id: handle.inode_id, range, stored_ranges: Vec::new(), data_id, grant };
+    let request = Allocate { inode_id: handle.inode_id, range, stored_ranges: Vec::new(), data_id, grant, is_zeroed };
     fixture.mutate(handle.session_id, Operation::Allocate(request.into())).map(drop)
 }
 
@@ -76,7 +86,7 @@ proptest! {
     #![proptest_config(build_config(40))]
 
     #[test]
-    fn each_group_has_exactly_its_unwritten_bytes(steps in prop::collection::vec((0..5, 0..UNIT_COUNT, 1..20u64), 1..40)) {
+    fn each_group_has_exactly_its_unwritten_bytes(steps in prop::collection::vec((0..6, 0..UNIT_COUNT, 1..20u64), 1..40)) {
         let (mut fixture, mut units) = (Fixture::new(), [Unit::Unallocated; UNIT_COUNT as usize]);
         let handle = open_new_file(&mut fixture);
         let (inode_id, layout) = (handle.inode_id, handle.opened.attributes.contents.unwrap().layout);
@@ -94,6 +104,10 @@ proptest! {
                 2 | 3 => {
                     commit_writes(&mut fixture, handle, build_exact_ranges(range));
                     replace_units(Unit::Reserved, Unit::Written);
+                }
+                4 => {
+                    send_allocation(&mut fixture, handle, range, u64::MAX, true).unwrap();
+                    selected.fill(Unit::Reserved);
                 }
                 _ => {
                     fixture.mutate(handle.session_id, Operation::Deallocate { inode_id, range }).unwrap();
@@ -163,4 +177,28 @@ fn allocation_that_needs_more_than_its_grant_is_repeated() {
     assert_eq!(get_group_bytes(&fixture), None);
     assert_eq!(allocate_range(&mut fixture, handle, 0..100, 100), Ok(()));
     assert_eq!(allocate_range(&mut fixture, handle, 50..110, 10), Ok(()));
+}
+
+#[test]
+fn zeroed_range_needs_a_grant_for_its_data() {
+    let mut fixture = Fixture::new();
+    let handle = open_new_file(&mut fixture);
+    allocate_range(&mut fixture, handle, 0..100, 100).unwrap();
+    commit_writes(&mut fixture, handle, build_exact_ranges(0..60));
+    assert_eq!(send_allocation(&mut fixture, handle, 10..120, 69, true), Err(MetadataError::Pending));
+    assert_eq!(fixture.get_attributes(handle.inode_id).allocation.unwritten_bytes, 40);
+    assert_eq!(send_allocation(&mut fixture, handle, 10..120, 70, true), Ok(()));
+    assert_eq!(fixture.get_attributes(handle.inode_id).allocation.unwritten_bytes, 110);
+}
+
+#[test]
+fn trim_of_an_empty_file_keeps_its_allocation_from_version_5() {
+    for (version, expected_bytes) in [(FeatureVersion::V4, 0), (FeatureVersion::V5, 100)] {
+        let mut fixture = Fixture::new();
+        fixture.apply(Change::RaiseFeatureVersion(version)).unwrap();
+        let handle = fixture.open_in_new_session("file", Access::Write);
+        allocate_range(&mut fixture, handle, 0..100, 100).unwrap();
+        fixture.evict_session(handle.session_id, Epoch(1));
+        assert_eq!(fixture.get_attributes(handle.inode_id).allocation.unwritten_bytes, expected_bytes);
+    }
 }

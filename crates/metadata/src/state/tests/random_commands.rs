@@ -287,7 +287,8 @@ impl Generator {
                 let (start, stored_start) = (self.draw_below(100), self.draw_below(100));
                 let (range, stored_ranges) = (start..start + 30, Vec::from_iter(Some(stored_start..stored_start + 9)));
                 let grant = Some(SpaceGrant { data_id, bytes: 30, group_count: GROUP_COUNT, is_reserved: false });
-                Operation::Allocate(Box::new(Allocate { inode_id, range, stored_ranges, data_id, grant }))
+                let is_zeroed = start % 3 == 0;
+                Operation::Allocate(Box::new(Allocate { inode_id, range, stored_ranges, data_id, grant, is_zeroed }))
             }
             10 => Operation::Deallocate { inode_id, range: self.draw_range() },
             11 => {
