@@ -216,6 +216,13 @@ impl Cluster {
         run_command(command.env("EPOCHFS_CONFIG", self.directory.join("config/admin.toml")))
     }
 
+    /// Returns an error if the members of a service have different states.
+    pub fn compare_members(&self) -> Result<()> {
+        let mut command = Network::create_command(0, "timeout");
+        command.arg(PROGRESS_TIMEOUT.as_secs().to_string()).arg(std::env::current_exe()?).arg("compare-members");
+        run_command(command.arg(self.directory.join("config/admin.toml"))).map(drop)
+    }
+
     pub fn get_status(&self) -> Result<Value> {
         retry_until_success(|| Ok(serde_json::from_str(&self.run_admin("status --json")?)?))
     }

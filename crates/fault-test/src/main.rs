@@ -16,6 +16,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use clap::Parser;
+use epochfs_admin::{AdminClient, Service};
+use epochfs_config::Config;
 
 use crate::checker::{Tolerance, check_history};
 use crate::workload::ClientArguments;
@@ -44,6 +46,11 @@ enum Command {
     Metric { url: String, name: String },
     /// Read everything that the load has written, and record that
     Read(ClientArguments),
+    /// Check that the members of each service have the same state. The cluster must be idle
+    CompareMembers {
+        /// The cluster's `admin.toml`
+        config_path: PathBuf,
+    },
     /// Check the recorded histories against the promises
     Check {
         /// Directory with the history files of all clients
@@ -62,8 +69,17 @@ fn main() -> Result<()> {
         Command::Victim(client) => workload::run_victim(&client),
         Command::Metric { url, name } => workload::read_metric(&url, &name).map(|value| println!("{value}")),
         Command::Read(client) => workload::read_everything(&client),
+        Command::CompareMembers { config_path } => compare_members(&config_path),
         Command::Check { history_directory, tolerance } => check_directory(&history_directory, tolerance),
     }
+}
+
+fn compare_members(config_path: &Path) -> Result<()> {
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
+        let client = AdminClient::new(&Config::load(config_path)?)?;
+        client.compare_member_states(Service::Map).await?;
+        client.compare_member_states(Service::Metadata).await
+    })
 }
 
 /// Prints the report on the histories in `history_directory`, and fails if it has a violation.

@@ -119,6 +119,7 @@ fn record_history(arguments: &RunArguments, directory: &Path, history_directory:
     clients.iter_mut().try_for_each(wait_for_client)?;
     cluster.wait_until_healthy()?;
     cluster.run_admin("verify")?;
+    cluster.compare_members()?;
     cluster.check_processes()?;
     print_step(&cluster, "final read without two servers")?;
     cluster.kill_nodes(&killed_servers)?;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use epochfs_map::{Group, MapDelta, RoutingDelta};
 use epochfs_raft::{Changes, StateError, StateMachine, Table};
-use epochfs_types::{Epoch, FeatureVersion, Revision, decode_stored};
+use epochfs_types::{Epoch, FeatureVersion, Revision, compute_checksum, decode_stored};
 use parking_lot::Mutex;
 use redb::{ReadTransaction, ReadableTable, TableError, WriteTransaction};
 use serde::{Deserialize, Serialize};
@@ -102,6 +102,14 @@ pub struct Replica {
 impl Replica {
     pub fn get_view(&self) -> Arc<View> {
         self.view.borrow().clone()
+    }
+
+    /// Returns a digest of the stored state. The tables themselves can have the encodings of different versions.
+    pub fn compute_digest(transaction: &ReadTransaction) -> Result<u64, StateError> {
+        let replica = Self::default();
+        replica.load(transaction)?;
+        let bytes = FeatureVersion::LATEST.encode_stored(&(&replica.get_view().state, &*replica.pending_parts.lock()));
+        Ok(compute_checksum(&bytes).into())
     }
 
     fn publish_view(&self, state: MapState) {

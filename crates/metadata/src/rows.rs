@@ -9,14 +9,16 @@
 
 mod pending_changes;
 
+use std::hash::Hasher;
 use std::ops::RangeInclusive;
 
 use epochfs_raft::{StateError, Table};
-use epochfs_types::FeatureVersion;
+use epochfs_types::{FeatureVersion, compute_checksum};
 use itertools::{EitherOrBoth, Itertools};
 use redb::{ReadOnlyTable, ReadTransaction, ReadableTable, TableError, WriteTransaction};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use siphasher::sip::SipHasher13;
 
 use self::pending_changes::PendingChanges;
 use crate::row_cache::{CachedRow, RowCache};
@@ -165,6 +167,31 @@ impl Rows {
         &self,
         keys: RangeInclusive<Key>,
         limit: usize,
+    ) -> Result<Vec<(Key, T)>, StateError> {
+        self.scan_with(keys, limit, decode_value)
+    }
+
+    /// Returns a digest of the keys and values of all rows.
+    pub fn compute_digest(&self) -> Result<u64, StateError> {
+        const PAGE_ROW_COUNT: usize = 4096;
+        let (mut hasher, mut first_key) = (SipHasher13::new(), Some(Key::default()));
+        while let Some(key) = first_key {
+            let mut rows = self.scan_with(key..=Key::MAX, PAGE_ROW_COUNT + 1, |value| Ok(compute_checksum(value)))?;
+            first_key = rows.get(PAGE_ROW_COUNT).map(|(key, _)| *key);
+            rows.truncate(PAGE_ROW_COUNT);
+            for (key, checksum) in rows {
+                hasher.write(&key.encode());
+                hasher.write(&checksum.to_le_bytes());
+            }
+        }
+        Ok(hasher.finish())
+    }
+
+    fn scan_with<T>(
+        &self,
+        keys: RangeInclusive<Key>,
+        limit: usize,
+        decode_value: impl Fn(&[u8]) -> Result<T, StateError>,
     ) -> Result<Vec<(Key, T)>, StateError> {
         let (first_key, last_key) = (keys.start().encode(), keys.end().encode());
         let stored_range = self.stored_rows.as_ref().map(|table| table.range(&first_key[..]..=&last_key[..]));

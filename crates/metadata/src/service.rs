@@ -19,6 +19,7 @@ use crate::metrics::{Metrics, register_state_metrics};
 use crate::namespace_record::RecordFollower;
 use crate::replica::Replica;
 use crate::request_threads::RequestThreads;
+use crate::rows::Rows;
 use crate::{Options, routes};
 
 const CAPACITY_REFRESH_INTERVAL: Duration = Duration::from_secs(1);
@@ -81,6 +82,7 @@ pub async fn run(options: Options, resources: NodeResources) -> Result<Infallibl
         ..options.raft.clone()
     };
     let raft = RaftNode::start(raft_options, replica.clone(), disk, &endpoint, &mut router).await?;
+    raft.add_digest_method(&mut router, |transaction| Rows::load(transaction)?.compute_digest());
     raft.register_metrics(&mut registry.lock());
     register_state_metrics(&replica, &mut registry.lock());
     let (fatal_errors, mut fatal_error_receiver) = mpsc::channel(1);

@@ -12,11 +12,25 @@ define_methods! {
     720, Administrator: GetMemberState => MemberState;
     721, Administrator: ContinueWithoutMembers => ();
     722, Administrator: CreateService => Result<(), String>;
+    723, Administrator: GetStateDigest => Result<StateDigest, String>;
 }
 
 /// This many initial members cannot all lose their disks within the failure model. If all are empty, they therefore
 /// create their service without a [`CreateService`].
 pub const MIN_BOOTSTRAP_MEMBER_COUNT: usize = 3;
+
+/// Asks one member for a digest of its state, all of which it reads. Members of feature version 4 lack the method.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct GetStateDigest;
+
+/// The reply to [`GetStateDigest`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StateDigest {
+    /// Number of the log entries that the state includes.
+    pub entry_count: u64,
+    /// It is the same on all members with that `entry_count`, unless they have diverged.
+    pub digest: u64,
+}
 
 /// Asks one member about itself. It needs no leader.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

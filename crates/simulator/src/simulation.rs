@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use epochfs_admin::Service;
 use epochfs_client::Client;
 use epochfs_client::metadata::FileType;
 use epochfs_protocol::coding::CodingStatus;
@@ -61,6 +62,7 @@ async fn run_phases(world: Arc<World>, scenario: &Scenario) {
     cluster.check_full_servers();
     cluster.forbid_errors();
     run_phase(&cluster, "comparison of the copies", compare_copies(&cluster)).await;
+    run_phase(&cluster, "comparison of the members", compare_members(&cluster)).await;
     run_phase(&cluster, "final reads", workloads.check_final_state()).await;
     run_phase(&cluster, "migration", operator.wait_until_clean()).await;
     if cluster.world.draw_bool(0.25) {
@@ -155,4 +157,11 @@ async fn compare_copies(cluster: &Cluster) {
     check_domains(&cluster.fetch_map().await);
     let report = cluster.create_admin_client().verify_copies(|_, _| {}).await.expect("the cluster is healthy");
     assert!(report.problems.is_empty(), "unequal copies: {:?}", report.problems);
+}
+
+/// The members have restarted and installed snapshots at different log entries.
+async fn compare_members(cluster: &Cluster) {
+    for service in [Service::Map, Service::Metadata] {
+        cluster.create_admin_client().compare_member_states(service).await.unwrap();
+    }
 }
