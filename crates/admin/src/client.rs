@@ -9,7 +9,7 @@ use epochfs_map::ClusterMap;
 use epochfs_protocol::admin::{ChangeReport, ChangeServers, GetMap, GetStatus, ServerChange, Status};
 use epochfs_protocol::metadata::{ClientStatus, ListClients, MetadataError, MetadataResponse};
 use epochfs_protocol::{LeaderResponse, Method};
-use epochfs_transport::{Endpoint, ServiceClient};
+use epochfs_transport::{Endpoint, ServiceClient, TransportError};
 
 use crate::status::view::get_name_sort_key;
 
@@ -86,7 +86,7 @@ impl AdminClient {
     {
         let client = self.get_service_client(service);
         match tokio::time::timeout(self.timeout, client.call_leader(request, self.attempt_timeout)).await {
-            Ok(Err(error @ epochfs_transport::TransportError::NotCreated)) => Err(error.into()),
+            Ok(Err(error @ (TransportError::NotCreated | TransportError::OversizedReply(_)))) => Err(error.into()),
             Ok(result) => result.with_context(|| {
                 format!("the {service} service refused the request; check that --config is this cluster's admin.toml")
             }),

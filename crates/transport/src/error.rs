@@ -39,12 +39,22 @@ pub enum TransportError {
     /// The leader of the map service has no map, and has not executed the request.
     #[error("the map service is empty. {}", epochfs_protocol::admin::CREATION_REMEDY)]
     NotCreated,
+    /// The server has executed the request, and cannot send its reply. The text has the lengths and their limits.
+    #[error("the reply is too large: {0}")]
+    OversizedReply(String),
 }
 
 impl TransportError {
     /// Returns whether a retry with the same peer would fail in the same way.
     pub fn is_permanent(&self) -> bool {
-        matches!(self, Self::Unauthorized | Self::Revoked | Self::Incompatible(_) | Self::InvalidMessage(_))
+        matches!(
+            self,
+            Self::Unauthorized
+                | Self::Revoked
+                | Self::Incompatible(_)
+                | Self::InvalidMessage(_)
+                | Self::OversizedReply(_)
+        )
     }
 
     /// Returns whether a program answers at the address, and is not the expected kind of node of this cluster.

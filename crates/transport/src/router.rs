@@ -57,7 +57,16 @@ impl PendingRequest {
     }
 
     pub fn send_reply(self, response: &impl Serialize, payload: Payload) {
-        let frame = self.encode_reply(FrameKind::Reply, response, payload);
+        let frame = self.encode_reply(FrameKind::Reply, response, payload).map_err(|error| {
+            tracing::error!(%error, response_type = std::any::type_name_of_val(response), "cannot send a reply");
+            match error {
+                // Encoding into memory fails only at the size limits.
+                TransportError::InvalidMessage(message) if self.version >= FeatureVersion::V5 => {
+                    TransportError::OversizedReply(message)
+                }
+                error => error,
+            }
+        });
         self.finish(frame);
     }
 

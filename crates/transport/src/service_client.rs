@@ -282,6 +282,12 @@ impl ServiceClient {
                     (permanent_error, has_redirect) = (None, true);
                 }
                 Some((Err(TransportError::Revoked), _)) => return Err(TransportError::Revoked),
+                // Only the leader has executed the request. Nodes and mounts repeat it, because the reply can shrink.
+                Some((Err(error @ TransportError::OversizedReply(_)), _))
+                    if self.endpoint.get_credentials().get_role().includes(Role::Administrator) =>
+                {
+                    return Err(error);
+                }
                 Some((Err(error @ TransportError::NotCreated), address)) => {
                     if self.endpoint.get_credentials().get_role().includes(Role::Administrator) {
                         return Err(error);

@@ -44,6 +44,7 @@ mod upgrade;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
+use std::time::Duration;
 
 use backup::OpenBackup;
 pub use directory_leases::LeaseScope;
@@ -61,6 +62,8 @@ use tokio::sync::{mpsc, watch};
 use crate::request_threads::MAX_THREAD_TASK_COUNT;
 use crate::service::{Error, Service};
 use crate::state::{Change, NameHash, Settings, State, StateResult, Topic, split_failure};
+
+const TASK_RESTART_DELAY: Duration = Duration::from_secs(1);
 
 /// The reason why a handler or task did not succeed.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -115,6 +118,22 @@ impl Drop for Publication<'_> {
     }
 }
 
+/// Runs the task that `start_task` returns, and again after each refusal, so that the other tasks and the requests continue.
+async fn repeat_after_refusal<F: Future<Output = RequestResult<()>>>(
+    task_name: &str,
+    start_task: impl Fn() -> F,
+) -> RequestResult<()> {
+    loop {
+        match start_task().await {
+            Err(RequestError::Refused(error)) => {
+                tracing::error!(task_name, %error, "a task of the metadata leader has failed; restarting it")
+            }
+            result => return result,
+        }
+        tokio::time::sleep(TASK_RESTART_DELAY).await;
+    }
+}
+
 impl Leader {
     /// Leads in `term` until a proposal fails or the future is dropped.
     pub async fn run(service: &Arc<Service>, term: u64) {
@@ -149,7 +168,9 @@ impl Leader {
         tokio::select! {
             biased;
             () = proposer => {}
-            _ = leader.serve() => {}
+            result = leader.serve() => if let Err(RequestError::Refused(error)) = result {
+                tracing::error!(term, %error, "the metadata leader cannot start; retrying");
+            },
             never = leader.monitor_witness() => match never {},
         }
     }
@@ -178,20 +199,20 @@ impl Leader {
 
     async fn run_tasks(self: &Arc<Self>) -> RequestResult<()> {
         futures::try_join!(
-            self.run_timeouts(),
-            self.report_ended_sessions(),
-            self.run_repairs(),
-            self.run_allocations(),
-            self.resolve_unreported_writes(),
-            self.follow_servers(),
-            self.report_quorums(),
-            self.transfer_leadership_if_isolated(),
-            self.run_batched_truncations(),
-            self.run_tree_removals(),
-            self.run_purge_passes(),
-            self.run_elapsed_time_commits(),
-            self.run_quota_recounts(),
-            self.sweep_claimed_files()
+            repeat_after_refusal("run_timeouts", || self.run_timeouts()),
+            repeat_after_refusal("report_ended_sessions", || self.report_ended_sessions()),
+            repeat_after_refusal("run_repairs", || self.run_repairs()),
+            repeat_after_refusal("run_allocations", || self.run_allocations()),
+            repeat_after_refusal("resolve_unreported_writes", || self.resolve_unreported_writes()),
+            repeat_after_refusal("follow_servers", || self.follow_servers()),
+            repeat_after_refusal("report_quorums", || self.report_quorums()),
+            repeat_after_refusal("transfer_leadership_if_isolated", || self.transfer_leadership_if_isolated()),
+            repeat_after_refusal("run_batched_truncations", || self.run_batched_truncations()),
+            repeat_after_refusal("run_tree_removals", || self.run_tree_removals()),
+            repeat_after_refusal("run_purge_passes", || self.run_purge_passes()),
+            repeat_after_refusal("run_elapsed_time_commits", || self.run_elapsed_time_commits()),
+            repeat_after_refusal("run_quota_recounts", || self.run_quota_recounts()),
+            repeat_after_refusal("sweep_claimed_files", || self.sweep_claimed_files())
         )
         .map(drop)
     }
@@ -254,5 +275,23 @@ impl Leader {
         // If the channel is full, an earlier error is already stopping the node.
         drop(self.service.fatal_errors.try_send(error));
         RequestError::NotLeader
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn only_the_end_of_the_leadership_ends_a_task() {
+        let start_count = Cell::new(0);
+        let start_task = || async {
+            start_count.set(start_count.get() + 1);
+            Err(if start_count.get() < 3 { MetadataError::StaleInode.into() } else { RequestError::NotLeader })
+        };
+        assert_eq!(repeat_after_refusal("test", start_task).await, Err(RequestError::NotLeader));
+        assert_eq!(start_count.get(), 3);
     }
 }

@@ -92,3 +92,15 @@ async fn client_gets_past_a_member_that_redirects_to_a_deposed_leader() {
     let call = client.call_leader(&GetLeaderName, TIMEOUT);
     assert_eq!(tokio::time::timeout(TIMEOUT, call).await.unwrap().unwrap(), "leader");
 }
+
+#[tokio::test]
+async fn operator_learns_that_the_reply_of_the_leader_is_too_large() {
+    let cluster = Cluster::new(1);
+    let leader = start_member(&cluster, || Ok("x".repeat(epochfs_transport::MAX_BODY_BYTES))).await;
+    let redirect = NotLeader { leader_address: Some(leader.address.clone()), member_addresses: Vec::new() };
+    let follower = start_member(&cluster, move || Err(redirect.clone())).await;
+    let addresses = vec![follower.address.clone(), leader.address.clone()];
+    let client = ServiceClient::new(cluster.create_endpoint(Role::Administrator), addresses);
+    let result = tokio::time::timeout(10 * TIMEOUT, client.call_leader(&GetLeaderName, TIMEOUT)).await.unwrap();
+    assert!(matches!(result, Err(TransportError::OversizedReply(_))), "the result is {result:?}");
+}
