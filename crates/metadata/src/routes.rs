@@ -262,7 +262,7 @@ impl Routes<'_> {
             Ok(result.map_err(CheckpointRefusal::from))
         });
         self.add_method("list_checkpoints", |leader, _: ListCheckpoints| async move {
-            leader.query_state(|state| Ok(state.list_recent_checkpoints())).await
+            leader.query_state(|state| state.list_recent_checkpoints()).await
         });
         self.add_method("scan_checkpoint", Leader::scan_checkpoint);
         self.add_method("describe_writer", Leader::describe_writer);

@@ -11,6 +11,7 @@ use epochfs_protocol::metadata::{
 use epochfs_protocol::namespace::{FENCE_WAIT_TIME, FenceNamespace, GetNamespaceRecord, NamespaceIdentity};
 use epochfs_raft::FreeSpace;
 use epochfs_runtime::{get_random_u64, run_blocking};
+use epochfs_types::FeatureVersion;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -104,8 +105,12 @@ impl Leader {
             let message = format!("a backup part has {} bytes; the limit is {MAX_BACKUP_PART_BYTES}", bytes.len());
             return Err(MetadataError::Invalid(message).into());
         }
-        match Part::decode(&bytes)? {
-            part if part.is_first() => self.start_restore(part).await?,
+        let (part, version) = (Part::decode(&bytes)?, Part::detect_version(&bytes));
+        if !part.is_first() {
+            self.check_backup_version(version)?;
+        }
+        match part {
+            part if part.is_first() => self.start_restore(part, version).await?,
             part if part.is_last() => self.finish_restore(part).await?,
             part => drop(self.propose(Change::RestorePart(Box::new(part)), bytes.len()).await?),
         }
@@ -114,14 +119,26 @@ impl Leader {
 
     pub async fn restore_empty_namespace(&self) -> RequestResult<()> {
         let [first_part, last_part] = Part::create_empty_backup(NameHash::new(get_random_u64()));
-        self.start_restore(first_part).await?;
+        self.start_restore(first_part, FeatureVersion::OLDEST_RUNNING).await?;
         self.finish_restore(last_part).await
+    }
+
+    /// Refuses a part with fields that the log's encoding would drop.
+    fn check_backup_version(&self, backup_version: FeatureVersion) -> Result<(), MetadataError> {
+        let version = self.get_feature_version();
+        if backup_version <= version {
+            return Ok(());
+        }
+        Err(MetadataError::Invalid(format!(
+            "the backup has feature version {backup_version}, and the metadata service has {version}; run \
+             `epochfs upgrade finish`, and restore again"
+        )))
     }
 
     /// Applies the first part, and has the storage servers refuse every earlier session. It can be repeated.
     ///
     /// The fence follows the part, because a restore that the state refuses must not evict anyone.
-    async fn start_restore(&self, part: Part) -> RequestResult<()> {
+    async fn start_restore(&self, part: Part, version: FeatureVersion) -> RequestResult<()> {
         let record = self.request_record(&GetNamespaceRecord).await?;
         if !record.has_servers {
             let message = "the map service has no storage servers; run `epochfs restore map` first";
@@ -130,6 +147,7 @@ impl Leader {
         if self.get_identity().is_unused {
             self.adopt_feature_version(&record).await?;
         }
+        self.check_backup_version(version)?;
         self.query_state(|state| state.check_repeated_restore(&part)).await?;
         let last_ended_session_id = record.last_ended_session_id;
         self.propose_small(Change::StartRestore { part: Box::new(part), last_ended_session_id }).await?;

@@ -1,8 +1,13 @@
 //! Backups of the namespace, and their restoration.
 //!
-//! A backup has the inodes that have a name, and the directory entries. It has no sessions, handles or locks.
+//! A backup has the inodes that have a name, and the directory entries. It has no sessions, handles or locks, so
+//! the writers of its files count as evicted.
 
-use epochfs_protocol::metadata::{InodeId, MetadataError, Name, Policy, REPEATED_RESTORE_MESSAGE, RESTORE_ID_MARGIN};
+use std::collections::BTreeSet;
+
+use epochfs_protocol::metadata::{
+    InodeId, MetadataError, Name, Policy, Priority, REPEATED_RESTORE_MESSAGE, RESTORE_ID_MARGIN,
+};
 use epochfs_raft::StateError;
 use epochfs_types::{FeatureVersion, Generation, SessionId};
 use serde::{Deserialize, Serialize};
@@ -12,6 +17,7 @@ use super::detached_trees::{DetachedTree, load_detached_tree};
 use super::directory::Entry;
 use super::inode::{Body, Inode};
 use super::keys::{HEADER_KEY, RowKind, get_extended_attributes_key, get_replacement_data_key};
+use super::open_file::Holder;
 use super::policies::DataOwner;
 use super::quotas::{DirectoryQuota, load_directory_quota};
 use super::{Header, NameHash, SessionPhase, State, StateResult};
@@ -22,7 +28,7 @@ const BACKUP_FORMAT_VERSION: u8 = 1;
 
 const MAX_PART_ROW_COUNT: usize = 2048;
 
-/// A part ends once it has this many bytes. One more record still fits within `MAX_BACKUP_PART_BYTES`.
+/// Only a part with one record exceeds this length. The largest record fits within `MAX_BACKUP_PART_BYTES`.
 const TARGET_PART_BYTES: usize = 512 << 10;
 
 /// One part of a backup. It is a stored format.
@@ -80,6 +86,11 @@ impl Part {
         Err(MetadataError::Invalid(message))
     }
 
+    /// Returns the version whose fields the result of [`Self::encode`] has.
+    pub fn detect_version(bytes: &[u8]) -> FeatureVersion {
+        FeatureVersion::detect_stored(bytes.get(1..).unwrap_or_default())
+    }
+
     /// Keeps `allocated_bytes` an upper bound, because any hole may have been written after the backup.
     fn raise_allocated_bytes(mut self) -> Self {
         let Content::Records(records) = &mut self.content else { return self };
@@ -120,11 +131,18 @@ pub struct BackupReader {
     rows: Option<Rows>,
     /// The first key of each part from index 1 on, as far as known. Keeping them lets a request be repeated.
     start_keys: Vec<Key>,
+    /// The files that are open for writing.
+    written_ids: BTreeSet<InodeId>,
 }
 
 impl BackupReader {
     pub fn new(backup_id: u64, rows: Rows) -> Self {
-        Self { backup_id, rows: Some(rows), start_keys: vec![RowKind::Inode.get_key(0, 0)] }
+        Self {
+            backup_id,
+            rows: Some(rows),
+            start_keys: vec![RowKind::Inode.get_key(0, 0)],
+            written_ids: BTreeSet::new(),
+        }
     }
 
     pub fn read_part(&mut self, index: u64) -> StateResult<Part> {
@@ -142,7 +160,9 @@ impl BackupReader {
         self.rows.as_ref().ok_or_else(|| MetadataError::Invalid(format!("backup {} has ended", self.backup_id)))
     }
 
-    fn read_start(&self) -> StateResult<Content> {
+    fn read_start(&mut self) -> StateResult<Content> {
+        let holders = self.get_rows()?.scan::<Holder>(RowKind::Holder.get_keys_from(0, 0), usize::MAX)?.into_iter();
+        self.written_ids = holders.filter(|(_, holder)| holder.has_writer()).map(|(key, _)| InodeId(key.1)).collect();
         let header: Header = self.get_rows()?.get(HEADER_KEY)?.unwrap_or_default();
         header.check_not_restoring()?;
         let Header { name_hash, last_id, .. } = header;
@@ -153,14 +173,14 @@ impl BackupReader {
         let keys = self.start_keys[position]..=RowKind::Bucket.get_key(u64::MAX, u64::MAX);
         let (mut records, mut part_bytes, mut last_key) = (Vec::new(), 0, None);
         for (key, ()) in self.get_rows()?.scan(keys, MAX_PART_ROW_COUNT)? {
-            last_key = Some(key);
             if let Some(record) = self.read_record(key)? {
                 part_bytes += postcard::to_vec(&record).map_err(StateError::from)?.len();
+                if part_bytes > TARGET_PART_BYTES && !records.is_empty() {
+                    break;
+                }
                 records.push(record);
             }
-            if part_bytes >= TARGET_PART_BYTES {
-                break;
-            }
+            last_key = Some(key);
         }
         let Some(Key(kind, first, second)) = last_key else { return Ok(Content::End) };
         self.start_keys.truncate(position + 1);
@@ -177,9 +197,12 @@ impl BackupReader {
                 entries,
             }));
         }
-        let Some(inode) = self.get_rows()?.get::<Inode>(key)?.filter(|inode| inode.link_count > 0) else {
+        let Some(mut inode) = self.get_rows()?.get::<Inode>(key)?.filter(|inode| inode.link_count > 0) else {
             return Ok(None);
         };
+        if self.written_ids.contains(&inode_id) {
+            inode.set_lost_write(true);
+        }
         let extended_attributes = load_extended_attributes(self.get_rows()?, inode_id, &inode)?;
         let detached_tree = load_detached_tree(self.get_rows()?, inode_id, &inode)?.map(Box::new);
         let quota = load_directory_quota(self.get_rows()?, inode_id, &inode)?.map(Box::new);
@@ -222,6 +245,13 @@ impl State {
         )
     }
 
+    /// Call it when the feature version reaches 5. Earlier restores have not set `has_priority_policy`.
+    pub(super) fn migrate_restored_header(&mut self) {
+        let header = &mut self.header;
+        // Those have set the revision for every policy, and a flag that is set without need costs only time.
+        header.has_priority_policy |= header.restore.is_some() && header.policy_revision != 0;
+    }
+
     pub fn has_finished_restore(&self) -> bool {
         self.header.restore.is_some() && !self.is_restoring()
     }
@@ -252,6 +282,10 @@ impl State {
             (header.last_id, header.last_session_id, header.protected_id_end) = (base, base, base + 1);
             // The earlier entries may name restored files, and no server may mistake its old cursor for one of this log.
             header.deletion_positions = base..base;
+            if header.feature_version >= FeatureVersion::V5 {
+                // The contents of files that the backup lacks stay coded, also if it has no policy.
+                header.policy_revision = base;
+            }
             for (key, ()) in self.rows.scan(RowKind::RestoreReport.get_keys_from(0, 0), usize::MAX)? {
                 self.rows.remove(key);
             }
@@ -281,6 +315,8 @@ impl State {
             Content::End => self.finish_quota_restore(),
         }
         self.header.restore = Some(Restore { backup_id, next_index });
+        // A query may have cached the marks of a directory whose ancestors were still missing.
+        self.discard_tree_marks();
         Ok(())
     }
 
@@ -301,6 +337,7 @@ impl State {
         // A file that was created after the backup can have an ID that was reserved before it.
         (self.header.name_hash, self.header.protected_id_end) = (name_hash, self.header.last_id + 1);
         self.rows.remove(get_extended_attributes_key(InodeId::ROOT));
+        self.start_quota_restore();
         Ok(())
     }
 
@@ -318,6 +355,8 @@ impl State {
         };
         if inode.policy != Policy::default() {
             self.header.policy_revision = self.header.last_id;
+            self.header.has_priority_policy |=
+                inode.policy.priority == Some(Priority::High) && self.header.feature_version >= FeatureVersion::V5;
         }
         if let Body::Regular(data) = &mut inode.body {
             // The file may have been written or shrunk after the backup. No file is shrunk as often as IDs advance.

@@ -208,7 +208,8 @@ impl State {
             true => inode.is_immutable.then_some(Protection::Immutable),
             false => find_protection(user, parent, inode),
         };
-        let has_lost_write = inode.get_data().is_ok_and(|data| data.has_lost_write);
+        // A restore before feature version 5 has set only `has_excess_bytes` for the writes that followed its backup.
+        let has_lost_write = inode.get_data().is_ok_and(|data| data.has_lost_write || data.has_excess_bytes);
         Ok(Some(match protection {
             _ if inode.seal.is_some() => CheckpointDefect::Nested,
             Some(protection) => CheckpointDefect::Protected(protection),

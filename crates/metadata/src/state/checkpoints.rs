@@ -10,10 +10,12 @@ use epochfs_protocol::metadata::{
     Permissions, Protection, User,
 };
 use epochfs_runtime::record_coverage;
+use epochfs_types::FeatureVersion;
 use serde::{Deserialize, Serialize};
 
 use super::inode::{Body, Inode};
 use super::keys::RowKind;
+use super::queries::MAX_SHOWN_PATH_BYTES;
 use super::tree_scan::{find_protection, get_directory_entry, is_owner};
 use super::{State, StateResult, require};
 use crate::rows::Key;
@@ -28,8 +30,11 @@ pub struct Seal {
     checkpoint: CommittedCheckpoint,
 }
 
-/// The paths and commits that this member has applied last. It is not stored, so no change may depend on it.
-pub type RecentCheckpoints = VecDeque<(Vec<u8>, CommittedCheckpoint)>;
+/// The path and the result of a commit. It is a stored format.
+type RecentCheckpoint = (Vec<u8>, CommittedCheckpoint);
+
+/// The last commits from before feature version 5, which have no rows. No change may depend on them.
+pub type RecentCheckpoints = VecDeque<RecentCheckpoint>;
 
 /// Returns the row that lists the checkpoint `root` among its siblings.
 fn get_sibling_key(root: &Inode) -> Option<Key> {
@@ -41,8 +46,28 @@ fn get_link_entry(parent_id: InodeId) -> EntryName {
 }
 
 impl State {
-    pub fn list_recent_checkpoints(&self) -> Vec<(Vec<u8>, CommittedCheckpoint)> {
-        self.recent_checkpoints.iter().cloned().collect()
+    /// Returns the last commits, the oldest first.
+    pub fn list_recent_checkpoints(&self) -> StateResult<Vec<RecentCheckpoint>> {
+        let rows = self.rows.scan(RowKind::RecentCheckpoint.get_keys_from(0, 0), MAX_RECENT_CHECKPOINT_COUNT)?;
+        let skipped_count = (self.recent_checkpoints.len() + rows.len()).saturating_sub(MAX_RECENT_CHECKPOINT_COUNT);
+        let earlier_commits = self.recent_checkpoints.iter().skip(skipped_count).cloned();
+        Ok(earlier_commits.chain(rows.into_iter().map(|(_, commit)| commit)).collect())
+    }
+
+    fn record_recent_checkpoint(&mut self, sequence: u64, commit: RecentCheckpoint) -> StateResult<()> {
+        if self.get_feature_version() < FeatureVersion::V5 {
+            if self.recent_checkpoints.len() == MAX_RECENT_CHECKPOINT_COUNT {
+                self.recent_checkpoints.pop_front();
+            }
+            self.recent_checkpoints.push_back(commit);
+            return Ok(());
+        }
+        let rows = self.rows.scan::<()>(RowKind::RecentCheckpoint.get_keys_from(0, 0), MAX_RECENT_CHECKPOINT_COUNT)?;
+        if rows.len() == MAX_RECENT_CHECKPOINT_COUNT {
+            self.rows.remove(rows[0].0);
+        }
+        self.rows.put(RowKind::RecentCheckpoint.get_key(sequence, 0), &commit);
+        Ok(())
     }
 
     pub(super) fn register_seal(&mut self, root_id: InodeId, root: &Inode) {
@@ -117,7 +142,7 @@ impl State {
             siblings.into_iter().flatten().filter(|(_, root)| find_protection(user.as_ref(), &parent, root).is_none());
         let expired_siblings =
             Vec::from_iter(removable_siblings.skip(keep_count.map_or(0, |count| count.get() as usize - 1)));
-        let path = self.build_directory_path(root_id)?;
+        let path = self.build_directory_path(root_id, MAX_SHOWN_PATH_BYTES)?;
 
         let mut root = self.get_directory(root_id)?;
         // The commit is a change for the checks of enclosing trees.
@@ -125,7 +150,8 @@ impl State {
         self.end_checkpoint_check(root_id);
         let checkpoint =
             CommittedCheckpoint { summary, commit_time: self.now, removed_count: expired_siblings.len() as u64 };
-        root.seal = Some(Box::new(Seal { sequence: Some(self.allocate_id()), checkpoint: checkpoint.clone() }));
+        let sequence = self.allocate_id();
+        root.seal = Some(Box::new(Seal { sequence: Some(sequence), checkpoint: checkpoint.clone() }));
         root.mark_changed(self.now);
         self.put_inode(root_id, &root);
         self.register_seal(root_id, &root);
@@ -134,11 +160,7 @@ impl State {
             self.detach_tree(&get_directory_entry(&sibling)?, sibling_id, user.clone())?;
         }
         record_coverage("checkpoint: committed");
-        if self.recent_checkpoints.len() == MAX_RECENT_CHECKPOINT_COUNT {
-            self.recent_checkpoints.pop_front();
-        }
-        self.recent_checkpoints.push_back((path, checkpoint));
-        Ok(())
+        self.record_recent_checkpoint(sequence, (path, checkpoint))
     }
 
     /// Points `latest` at a name, with the owner of that checkpoint, or removes it.

@@ -96,7 +96,9 @@ impl State {
             self.rows.remove(get_replacement_data_key(data_id));
         }
         // The row of a replacement does not show whether it is written, and a server relies on the log for such an ID.
-        if data.is_written || (data_id.0 != inode_id.0 && self.logs_all_replacements()) {
+        // A restore only drops its reference, because another backup may need the data.
+        let is_protected = self.is_restoring() && self.header.feature_version >= FeatureVersion::V5;
+        if data.is_written || (data_id.0 != inode_id.0 && self.logs_all_replacements() && !is_protected) {
             self.append_deletion(Some(data_id));
         }
         Ok(())
@@ -108,6 +110,10 @@ impl State {
 
     pub(super) fn release_unreferenced_data(&mut self) {
         self.header.protected_id_end = 0;
+        if self.header.feature_version >= FeatureVersion::V5 {
+            // The released contents no longer stay coded.
+            self.header.policy_revision = self.allocate_id();
+        }
         self.append_deletion(None);
     }
 

@@ -1,6 +1,6 @@
 //! Trees that one commit has removed from the namespace, and that the leader empties. See `journal/design/remove-tree.md`.
 //!
-//! Invariant: every request finds the directories of a detached tree deleted, so only [`State::sweep_tree`] changes them.
+//! Invariant: every request finds the directories of a detached tree deleted, so only its sweep and a restore change them.
 
 use std::collections::BTreeMap;
 
@@ -42,7 +42,7 @@ pub struct DetachedTrees {
     trees: BTreeMap<InodeId, DetachedTree>,
     /// Whether each directory is in one of `trees`. No rename crosses the boundary of one, so only `trees` outdates it.
     classified_directories: DirectoryCache<bool, MAX_CLASSIFIED_DIRECTORY_COUNT>,
-    /// Whether a sweep is being applied.
+    /// Whether a sweep, or the adjustment of restored files, is being applied.
     is_sweeping: bool,
 }
 
@@ -143,6 +143,17 @@ impl State {
         Ok(())
     }
 
+    /// Runs `change`, which finds the directories of the detached trees.
+    pub(super) fn change_detached_tree(
+        &mut self,
+        change: impl FnOnce(&mut Self) -> StateResult<()>,
+    ) -> StateResult<()> {
+        self.detached.is_sweeping = true;
+        let result = change(self);
+        self.detached.is_sweeping = false;
+        result
+    }
+
     /// Removes the next `step_count` entries of a detached tree, and after the last one its root.
     pub(super) fn sweep_tree(&mut self, root_id: InodeId, step_count: u32) -> StateResult<()> {
         let Some(mut tree) = self.detached.trees.get(&root_id).cloned() else { return Ok(()) };
@@ -150,15 +161,12 @@ impl State {
         let (entries, next_cursor) = self.scan_tree(tree.build_scan(root_id), cursor, step_count as usize)?;
         tree.swept_bytes = add_allocated_bytes(tree.swept_bytes, &entries);
         tree.cursor = next_cursor;
-        self.detached.is_sweeping = true;
-        let result = entries.iter().filter(|entry| entry.protection.is_none()).try_for_each(|entry| {
-            match self.remove_entry(&entry.name, entry.is_directory, None) {
-                Err(Failure::Refused(MetadataError::NotEmpty)) => Ok(()),
-                result => result,
+        for entry in entries.iter().filter(|entry| entry.protection.is_none()) {
+            match self.change_detached_tree(|state| state.remove_entry(&entry.name, entry.is_directory, None)) {
+                Err(Failure::Refused(MetadataError::NotEmpty)) => {}
+                result => result?,
             }
-        });
-        self.detached.is_sweeping = false;
-        result?;
+        }
         let root = self.read_inode(root_id)?;
         let is_finished = next_cursor.is_none() && root.size == 0;
         if is_finished {

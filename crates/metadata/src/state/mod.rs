@@ -273,6 +273,9 @@ impl State {
             }
             Change::Configure { settings, name_hash } => self.configure(settings, name_hash),
             Change::RaiseFeatureVersion(version) => {
+                if self.header.feature_version < FeatureVersion::V5 && version >= FeatureVersion::V5 {
+                    self.migrate_restored_header();
+                }
                 self.header.feature_version = self.header.feature_version.max(version);
                 self.rows.feature_version = self.header.feature_version;
             }

@@ -205,12 +205,16 @@ impl State {
         let (policy_revision, cache) = (self.header.policy_revision, &mut PolicyCache::default());
         let mut coded_data_ids = Vec::new();
         for &data_id in data_ids.iter().filter(|_| policy_revision != 0) {
-            if let Some(inode) = self.find_inode(self.find_data_owner(data_id)?)?
-                && inode.get_data().is_ok_and(|data| data.contents.layout.data_id == data_id)
-                && self.resolve_file_redundancy(&inode.parents, inode.link_count, cache)?.0 == Redundancy::Coded
-            {
-                coded_data_ids.push(data_id);
-            }
+            let owner_id = self.find_data_owner(data_id)?;
+            let has_contents = |file: &Inode| file.get_data().is_ok_and(|data| data.contents.layout.data_id == data_id);
+            let stays_coded = match self.find_inode(owner_id)?.filter(has_contents) {
+                Some(file) => {
+                    self.resolve_file_redundancy(&file.parents, file.link_count, cache)?.0 == Redundancy::Coded
+                }
+                // Another backup can have the file under that policy, and nothing codes converted data again.
+                None => owner_id.0 != 0 && self.header.restore.is_some() && data_id.0 < self.header.protected_id_end,
+            };
+            coded_data_ids.extend(stays_coded.then_some(data_id));
         }
         Ok(Redundancies { coded_data_ids, policy_revision, has_priority_policy: self.has_priority_policy() })
     }

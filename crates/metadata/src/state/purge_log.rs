@@ -17,7 +17,7 @@ fn compute_weight(record: &PurgeRecord) -> u64 {
 
 impl State {
     fn build_logged_path(&self, directory_id: InodeId) -> StateResult<Vec<u8>> {
-        let mut path = self.build_directory_path(directory_id)?;
+        let mut path = self.build_directory_path(directory_id, usize::MAX)?;
         path.truncate(MAX_LINK_TARGET_BYTES);
         Ok(path)
     }

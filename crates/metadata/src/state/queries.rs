@@ -6,11 +6,15 @@ use epochfs_protocol::metadata::{
     Attributes, DirectoryEntry, DirectoryPage, EntryName, FileCursor, FilePage, InodeId, LeasedEntry, ListedFile,
     MAX_PAGE_ENTRY_COUNT, MetadataError, Name, ReadDirectory, ResolvePath, ResolvedPath, Statistics,
 };
-use epochfs_types::Epoch;
+use epochfs_types::{Epoch, FeatureVersion};
 
-use super::inode::Body;
+use super::inode::{Body, Inode};
 use super::{Failure, State, StateResult, split_failure};
 
+/// No limit applies to the depth of a tree, so each path in a reply has one. This one is Linux's `PATH_MAX`.
+pub(super) const MAX_SHOWN_PATH_BYTES: usize = 4096;
+/// The limit for the directory of a listed file.
+const MAX_LISTED_PATH_BYTES: usize = 64 << 10;
 /// A page of files ends once its paths have this many bytes.
 const MAX_PAGE_PATH_BYTES: usize = 1 << 20;
 
@@ -169,20 +173,24 @@ impl State {
             self.scan_entries(cursor.directory_id, cursor.cookie, InodeId(u64::MAX), MAX_PAGE_ENTRY_COUNT as usize)?;
         let mut page = FilePage { files: Vec::new(), next_cursor: None };
         let (mut directory_path, mut path_bytes) = (None, 0);
+        // The sweep of a restored tree can return files to the namespace, so the restore must check their data too.
+        let has_detached_trees = self.is_restoring() && self.get_feature_version() >= FeatureVersion::V5;
         for scanned in entries {
             if page.next_cursor.is_none_or(|cursor| cursor.directory_id != scanned.directory_id) {
                 directory_path = None;
             }
             page.next_cursor = Some(FileCursor { directory_id: scanned.directory_id, cookie: scanned.cookie });
-            if self.is_detached(scanned.directory_id)? {
+            if !has_detached_trees && self.is_detached(scanned.directory_id)? {
                 continue;
             }
-            let (inode_id, inode) = (scanned.entry.inode_id, self.get_inode(scanned.entry.inode_id)?);
+            let (inode_id, inode) = (scanned.entry.inode_id, self.read_inode(scanned.entry.inode_id)?);
             if let Body::Regular(data) = inode.body {
                 // Only paths that count in `path_bytes` are built, so that its limit bounds the time for a page.
                 let directory_path = match &directory_path {
                     Some(path) => path,
-                    None => &*directory_path.insert(self.build_directory_path(scanned.directory_id)?),
+                    None => {
+                        &*directory_path.insert(self.build_directory_path(scanned.directory_id, MAX_LISTED_PATH_BYTES)?)
+                    }
                 };
                 let path = [&directory_path[..], &scanned.entry.name].join(&b'/');
                 path_bytes += path.len();
@@ -202,14 +210,28 @@ impl State {
     }
 
     /// Returns the path of a directory without a trailing `/`, so it is empty for the root.
-    pub(super) fn build_directory_path(&self, mut directory_id: InodeId) -> StateResult<Vec<u8>> {
-        let mut names = Vec::new();
-        while directory_id != InodeId::ROOT {
-            let (parent_id, name) = self.get_parent_and_name(directory_id)?;
+    ///
+    /// If the names exceed `max_bytes`, or lie in a detached tree, the path starts with the ID of an ancestor. It thus still
+    /// identifies the directory, and the time for it depends only on `max_bytes`.
+    pub(super) fn build_directory_path(&self, mut directory_id: InodeId, max_bytes: usize) -> StateResult<Vec<u8>> {
+        let (mut names, mut path_bytes) = (Vec::new(), 0);
+        let start = loop {
+            if directory_id == InodeId::ROOT {
+                break Name::new();
+            }
+            let is_attached = !self.get_detached_trees().contains_key(&directory_id);
+            let directory = self.find_inode(directory_id)?.filter(|_| is_attached);
+            let Some(Inode { body: Body::Directory { parent_id, name }, .. }) = directory else {
+                break format!("/[removed directory {directory_id}]").into_bytes();
+            };
+            path_bytes += 1 + name.len();
+            if path_bytes > max_bytes {
+                break format!("/[directory {directory_id}]").into_bytes();
+            }
             names.push(name);
             directory_id = parent_id;
-        }
-        names.push(Name::new());
+        };
+        names.push(start);
         names.reverse();
         Ok(names.join(&b'/'))
     }

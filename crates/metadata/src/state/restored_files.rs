@@ -1,6 +1,7 @@
 //! Adapts restored files to the data that the storage servers still have.
 
 use epochfs_protocol::metadata::{EntryName, FileAdjustment, InodeId, NewNode, Permissions};
+use epochfs_types::FeatureVersion;
 
 use super::inode::{Body, FileData, Inode};
 use super::{State, StateResult};
@@ -9,17 +10,25 @@ impl State {
     pub(super) fn adjust_restored_files(&mut self, files: &[(EntryName, FileAdjustment)]) -> StateResult<()> {
         self.check_restoring()?;
         for (entry, adjustment) in files {
-            let Some(inode_id) = self.locate_entry(entry)?.1.get_target() else { continue };
-            self.withdraw_damaged_checkpoint(entry.parent_id, inode_id, *adjustment)?;
-            match *adjustment {
-                FileAdjustment::Remove => self.remove_entry(entry, false, None)?,
-                FileAdjustment::LimitSize(size) => self.limit_size(inode_id, size)?,
-                FileAdjustment::Quarantine => self.quarantine_file(entry, inode_id)?,
-                FileAdjustment::Omit => self.omit_file(entry, inode_id)?,
-                FileAdjustment::RenewDataId => self.renew_data_id(inode_id)?,
+            if self.get_feature_version() >= FeatureVersion::V5 && self.is_detached(entry.parent_id)? {
+                self.change_detached_tree(|state| state.adjust_restored_file(entry, *adjustment))?;
+            } else {
+                self.adjust_restored_file(entry, *adjustment)?;
             }
         }
         Ok(())
+    }
+
+    fn adjust_restored_file(&mut self, entry: &EntryName, adjustment: FileAdjustment) -> StateResult<()> {
+        let Some(inode_id) = self.locate_entry(entry)?.1.get_target() else { return Ok(()) };
+        self.withdraw_damaged_checkpoint(entry.parent_id, inode_id, adjustment)?;
+        match adjustment {
+            FileAdjustment::Remove => self.remove_entry(entry, false, None),
+            FileAdjustment::LimitSize(size) => self.limit_size(inode_id, size),
+            FileAdjustment::Quarantine => self.quarantine_file(entry, inode_id),
+            FileAdjustment::Omit => self.omit_file(entry, inode_id),
+            FileAdjustment::RenewDataId => self.renew_data_id(inode_id),
+        }
     }
 
     /// Logs no deletion: the absence of data is not proof that it was deleted, and another backup may need it.
@@ -46,7 +55,8 @@ impl State {
     fn limit_size(&mut self, inode_id: InodeId, size: u64) -> StateResult<()> {
         let mut inode = self.get_inode(inode_id)?;
         let mut data = inode.get_data()?;
-        data.has_lost_write |= size < inode.size;
+        // Even if the size stays, the writes after it have returned, and the file lacks them.
+        data.has_lost_write |= size < inode.size || self.get_feature_version() >= FeatureVersion::V5;
         inode.size = inode.size.min(size);
         (data.allocated_bytes, data.has_excess_bytes) = (data.allocated_bytes.min(size), true);
         inode.body = Body::Regular(data);

@@ -86,7 +86,7 @@ pub struct FilePage {
 /// One entry of a [`FilePage`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ListedFile {
-    /// Path from the root directory, with a leading `/`.
+    /// Path from the root directory, with a leading `/`. If it exceeds 64 KiB, `[directory ID]` replaces its start.
     pub path: Vec<u8>,
     /// The last component of `path`, and its directory.
     pub entry: EntryName,

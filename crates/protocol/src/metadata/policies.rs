@@ -87,10 +87,11 @@ pub struct GetRedundancies {
 /// The reply to a [`GetRedundancies`].
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Redundancies {
-    /// The contents whose files have [`Redundancy::Coded`], in the order of the request.
+    /// The contents whose files have [`Redundancy::Coded`], and those without a file that a restore has not released, in
+    /// the order of the request.
     pub coded_data_ids: Vec<DataId>,
-    /// It is 0 until a policy is set. It rises with each commit that changes the answer for a file that keeps a name, and
-    /// is not newer than `coded_data_ids`.
+    /// It is 0 until a policy is set or a backup is restored. It rises with each commit that changes the answer for a file
+    /// that keeps a name, and is not newer than `coded_data_ids`.
     pub policy_revision: u64,
     /// Whether any directory has had [`Priority::High`].
     pub has_priority_policy: bool,

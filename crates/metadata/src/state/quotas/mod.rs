@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use epochfs_protocol::metadata::{InodeId, MetadataError, QuotaAccount, QuotaChanges, QuotaLimit};
 use epochfs_raft::StateError;
-use epochfs_types::SessionId;
+use epochfs_types::{FeatureVersion, SessionId};
 use serde::{Deserialize, Serialize};
 
 use self::credits::SessionCredits;
@@ -348,11 +348,17 @@ impl State {
         self.put_recount(directory_id, recount_cookie);
     }
 
+    /// The empty namespace can have a quota that the backup lacks. If the backup has one, its record ends this recount.
+    pub(super) fn start_quota_restore(&mut self) {
+        if self.quotas.quotas.contains_key(&InodeId::ROOT) && self.get_feature_version() >= FeatureVersion::V5 {
+            self.put_recount(InodeId::ROOT, Some(0));
+        }
+    }
+
     /// An inode can precede its quota in a backup.
     pub(super) fn finish_quota_restore(&mut self) {
         self.quotas.rebuild_totals();
-        // The empty namespace can have had a quota that the backup lacks.
-        if self.quotas.quotas.contains_key(&InodeId::ROOT) {
+        if self.quotas.quotas.contains_key(&InodeId::ROOT) && self.get_feature_version() < FeatureVersion::V5 {
             self.start_recount(InodeId::ROOT);
         }
         if self.has_recounts() {

@@ -3,7 +3,8 @@
 use epochfs_protocol::metadata::{GetQuota, InodeId, ListedQuota, QuotaAccount, QuotaReport, QuotaUsage};
 
 use super::{Limits, Quotas, Scope};
-use crate::state::{State, StateResult, split_failure};
+use crate::state::queries::MAX_SHOWN_PATH_BYTES;
+use crate::state::{State, StateResult};
 
 const MAX_LISTED_QUOTA_COUNT: usize = 1000;
 
@@ -23,7 +24,7 @@ fn compute_fullness(usage: &QuotaUsage) -> f64 {
 
 impl State {
     fn build_quota_path(&self, quota_id: InodeId) -> StateResult<Vec<u8>> {
-        let path = split_failure(self.build_directory_path(quota_id))?.unwrap_or_default();
+        let path = self.build_directory_path(quota_id, MAX_SHOWN_PATH_BYTES)?;
         Ok(if quota_id == InodeId::ROOT { b"/".to_vec() } else { path })
     }
 

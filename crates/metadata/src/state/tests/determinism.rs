@@ -53,7 +53,8 @@ fn describe_memory(state: &State) -> Vec<String> {
         removal_leases,
         retention,
         detached,
-        quotas,
+        // No limit applies during a restore, whose last part rebuilds the totals.
+        &Some(quotas).filter(|_| !state.is_restoring()),
         checkpoint_checks,
         unwritten_group_bytes,
     ];
@@ -101,6 +102,30 @@ impl Members {
         for _ in 0..command_count {
             let command = self.generator.draw_command(&self.leader);
             self.apply_command(command);
+        }
+    }
+
+    /// Evicts all sessions, and finishes the repairs and recounts.
+    pub fn finish_sessions(&mut self) {
+        for (session_id, _) in Vec::from_iter(self.leader.list_sessions(SessionPhase::Active)) {
+            self.apply_change(Change::StartEviction(session_id)).unwrap();
+        }
+        let session_ids = self.leader.sessions.keys().copied().collect();
+        self.apply_change(Change::RemoveSessions { session_ids, epoch: Epoch(9) }).unwrap();
+        while let Some(&inode_id) = self.leader.open_files.keys().min() {
+            let change = match self.leader.get_repair(inode_id).unwrap().expect("only a repair keeps it open") {
+                Repair::FindUsedSize { contents, .. }
+                | Repair::Truncate { contents, .. }
+                | Repair::TruncateStoredGroups { contents, .. } => Change::FinishTruncation { inode_id, contents },
+                Repair::RecoverSize { contents, eviction_epoch } => {
+                    let end_offset = EndOffset { contents, writes: Default::default() };
+                    Change::FinishSizeRecovery { inode_id, eviction_epoch, end_offset, save_epoch: eviction_epoch }
+                }
+            };
+            self.apply_change(change).unwrap();
+        }
+        while self.leader.has_recounts() {
+            self.apply_change(Change::CountQuotas).unwrap();
         }
     }
 

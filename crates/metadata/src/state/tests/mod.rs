@@ -16,6 +16,7 @@ mod purge;
 mod quotas;
 mod random_commands;
 mod released_log;
+mod restores;
 mod rows;
 mod schema;
 mod session_leases;
