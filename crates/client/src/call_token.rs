@@ -9,8 +9,9 @@ use std::time::Duration;
 
 use epochfs_protocol::metadata::InodeId;
 use epochfs_runtime::{block_thread_while, get_boot_time};
+use futures::FutureExt;
 use parking_lot::Mutex;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, RwLock};
 
 use crate::Error;
 use crate::session::run_to_completion;
@@ -195,7 +196,11 @@ pub(crate) async fn run_until_withdrawn<F: Future>(future: F) -> Result<F::Outpu
 
 /// The calls whose futures were dropped, until they are settled. Each has the open file that it changes, if any.
 #[derive(Default)]
-pub(crate) struct CancelledCalls(Mutex<Vec<(Option<InodeId>, CallToken)>>);
+pub(crate) struct CancelledCalls {
+    calls: Mutex<Vec<(Option<InodeId>, CallToken)>>,
+    /// Each change of an open file holds it shared. The client's close takes it for good.
+    close_lock: Arc<RwLock<()>>,
+}
 
 /// Withdraws and records a call when it is dropped, unless `token` was taken.
 ///
@@ -210,7 +215,7 @@ impl Drop for CancellationGuard<'_> {
     fn drop(&mut self) {
         if let Some(token) = self.token.take() {
             token.withdraw_call();
-            self.calls.0.lock().push((self.inode_id, token.clone()));
+            self.calls.calls.lock().push((self.inode_id, token.clone()));
             block_thread_while(|| token.0.state.lock().deadline > get_boot_time());
         }
     }
@@ -220,7 +225,7 @@ impl CancelledCalls {
     /// Waits for the cancelled changes of names and attributes, and for those of the open file `inode_id`.
     pub async fn wait_for_calls(&self, inode_id: Option<InodeId>) {
         let tokens = {
-            let mut calls = self.0.lock();
+            let mut calls = self.calls.lock();
             calls.retain(|(_, token)| !token.0.state.lock().is_settled(get_boot_time()));
             let earlier_calls = calls.iter().filter(|(other_id, _)| other_id.is_none() || *other_id == inode_id);
             Vec::from_iter(earlier_calls.map(|(_, token)| token.clone()))
@@ -228,6 +233,11 @@ impl CancelledCalls {
         for token in tokens {
             token.wait_until_settled().await;
         }
+    }
+
+    /// Refuses all later changes of open files, and waits for the running ones. A save then covers every confirmed one.
+    pub async fn refuse_file_changes(&self) {
+        std::mem::forget(self.close_lock.write().await);
     }
 
     /// Runs `change` in its own task, after the cancelled calls. Dropping the future withdraws it, unless it belongs to
@@ -238,6 +248,9 @@ impl CancelledCalls {
         change: impl Future<Output = Result<T, Error>> + Send + 'static,
     ) -> Result<T, Error> {
         self.wait_for_calls(inode_id).await;
+        let lock_close = |_| self.close_lock.clone().try_read_owned().map_err(|_| Error::SessionEnded);
+        let close_guard = inode_id.map(lock_close).transpose()?;
+        let change = change.inspect(|_| drop(close_guard));
         let (token, new_token) = match find_current_token() {
             Some(token) => (token, None),
             None => {
@@ -254,8 +267,6 @@ impl CancelledCalls {
 
 #[cfg(test)]
 mod tests {
-    use futures::FutureExt;
-
     use super::*;
 
     fn run_in_call<T>(token: &CallToken, step: impl FnOnce() -> T) -> T {

@@ -44,12 +44,13 @@ impl Client {
 
     /// Saves the writes of all files, and ends the session. Later calls fail with [`Error::SessionEnded`].
     ///
-    /// It fails if a file that is still open has lost a write.
+    /// It first waits for the running writes. It fails if a file that is still open has lost a write.
     pub async fn close(&self) -> Result<(), Error> {
         let shared = self.shared.clone();
         run_to_completion(async move {
             let _replacement_guard = shared.replacement_mutex.lock().await;
             let Some(session_handle) = shared.session_handle.lock().take() else { return Ok(()) };
+            shared.resources.cancelled_calls.refuse_file_changes().await;
             shared.resources.cancelled_calls.wait_for_calls(None).await;
             session_handle.session.close().await?;
             let evicted_sessions = Vec::from_iter(shared.evicted_sessions.lock().iter().filter_map(Weak::upgrade));

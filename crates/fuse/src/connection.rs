@@ -10,7 +10,7 @@ use std::io::{self, IoSliceMut};
 use std::mem::MaybeUninit;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::net::UnixStream;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::process::{Command, Output};
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -25,13 +25,14 @@ use self::block_mount::mount_loop_device;
 pub use self::block_mount::pin_mount_namespace;
 pub use self::handshake::{Handshake, repeat_handshake};
 use crate::MountOptions;
+use crate::path_descriptors::PathDescriptors;
 use crate::request_limit::RequestLimit;
 
 const HELPER_PROGRAM: &str = "fusermount3";
 
 /// An attached file system. Dropping it detaches the file system.
 pub struct Connection {
-    mount_point: PathBuf,
+    paths: PathDescriptors,
     device: OwnedFd,
     is_detached: AtomicBool,
     _namespace: Option<File>,
@@ -51,18 +52,20 @@ impl Connection {
             }
             result => result,
         }?;
-        Ok(Self {
-            mount_point: mount_point.to_owned(),
-            device,
-            is_detached: AtomicBool::new(false),
-            _namespace: namespace,
-        })
+        Ok(Self::new(mount_point, device, namespace))
     }
 
     /// Takes the responsibility for a file system that another process has attached.
     pub fn adopt(mount_point: &Path, device: OwnedFd) -> Self {
-        let (is_detached, _namespace) = (AtomicBool::new(false), pin_mount_namespace().ok());
-        Self { mount_point: mount_point.to_owned(), device, is_detached, _namespace }
+        Self::new(mount_point, device, pin_mount_namespace().ok())
+    }
+
+    fn new(mount_point: &Path, device: OwnedFd, namespace: Option<File>) -> Self {
+        let paths = PathDescriptors::new(mount_point.to_owned());
+        if let Err(error) = paths.identify_mount() {
+            tracing::warn!(%error, "cannot identify the mount, so it will stay attached when this process ends");
+        }
+        Self { paths, device, is_detached: AtomicBool::new(false), _namespace: namespace }
     }
 
     /// Answers the kernel's `FUSE_INIT` with the settings of `file_system`, and with `limit`.
@@ -75,7 +78,7 @@ impl Connection {
         handshake::run_handshake(&self.device, file_system, options, limit)
     }
 
-    /// Detaches the file system, even if it is in use. After the connection's end, its path can have another mount.
+    /// Detaches the file system, even if it is in use. It leaves any other mount that has taken its path.
     pub fn detach(&self) -> io::Result<()> {
         self.unmount(UnmountFlags::DETACH)
     }
@@ -91,9 +94,14 @@ impl Connection {
         if descriptors[0].revents().contains(PollFlags::ERR) || self.is_detached.swap(true, Ordering::SeqCst) {
             return Ok(());
         }
-        match rustix::mount::unmount(&self.mount_point, flags) {
+        // The live connection keeps its device number from being reused.
+        if self.paths.open_root().is_none() {
+            return Ok(());
+        }
+        let mount_point = self.paths.get_mount_point();
+        match rustix::mount::unmount(mount_point, flags) {
             Err(Errno::PERM) => {
-                check_helper(Command::new(HELPER_PROGRAM).args(["-u", "-z", "--"]).arg(&self.mount_point).output())
+                check_helper(Command::new(HELPER_PROGRAM).args(["-u", "-z", "--"]).arg(mount_point).output())
             }
             result => Ok(result?),
         }
@@ -103,7 +111,7 @@ impl Connection {
 impl Drop for Connection {
     fn drop(&mut self) {
         if let Err(error) = self.abort() {
-            tracing::warn!(%error, mount_point = %self.mount_point.display(), "cannot detach the mount");
+            tracing::warn!(%error, mount_point = %self.paths.get_mount_point().display(), "cannot detach the mount");
         }
     }
 }

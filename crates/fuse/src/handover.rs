@@ -23,6 +23,7 @@
 mod channel;
 pub(crate) mod encodings;
 mod inode_tables;
+mod own_files;
 mod pause;
 mod predecessor;
 mod reader_pause;

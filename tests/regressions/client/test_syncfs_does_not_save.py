@@ -94,3 +94,25 @@ def test_syncfs_does_not_save(has_loop_device):
     assert not (result[1] == 0 and data != new_data), (
         f"the sync returned 0, and after the crash of the mount the read returns {repr(data)[:20]}"
     )
+
+
+def test_syncfs_saves_mapped_stores():
+    start_cluster("--servers", 3, "--mounts", 2, "--groups", 4, "--session-timeout", "20s")
+    # The kernel skips the dirty pages while it has too many background requests. This setting stands for 49,151 of them.
+    os.mkdir("connections")
+    run_program("mount", "-t", "fusectl", "none", "connections")
+    device_number = os.stat(get_mount_point(0)).st_dev
+    Path(f"connections/{os.major(device_number) << 20 | os.minor(device_number)}/congestion_threshold").write_text("0")
+    file_count, worker = 20, Worker()
+    for index in range(file_count):
+        write_file(f"{get_mount_point(0)}/{index}", b"a" * KIB)
+    paths = f"[f'{get_mount_point(0)}/{{index}}' for index in range({file_count})]"
+    worker.evaluate_expression(f"len(descriptors := [os.open(path, os.O_RDWR) for path in {paths}])", 120)
+    worker.evaluate_expression("len(mappings := [__import__('mmap').mmap(file, 0) for file in descriptors])", 120)
+    store = f"sum(mapping.write(b'b' * {KIB}) for mapping in mappings)"
+    function = "__import__('ctypes').CDLL(None)." + ("fsync" if IS_CONTROL else "syncfs")
+    sync = f"any(map({function}, descriptors[: {file_count if IS_CONTROL else 1}]))"
+    result = worker.evaluate_expression(f"{store}, {sync}, os.kill({get_pid('mount-0')}, 9)", 120)
+    assert result == (file_count * KIB, False, None)
+    old_indexes = [index for index in range(file_count) if read_file(f"{get_mount_point(1)}/{index}") != b"b" * KIB]
+    assert old_indexes == [], f"{len(old_indexes)} files lack their stores"

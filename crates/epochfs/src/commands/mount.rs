@@ -213,8 +213,12 @@ fn start_daemon() -> Result<()> {
     let mut arguments = std::env::args_os();
     let mut command = Command::new(std::env::current_exe()?);
     command.arg0(arguments.next().unwrap_or_default()).args(arguments).env(DAEMON_VARIABLE, "1");
-    let mut child =
-        command.stdin(Stdio::null()).stdout(Stdio::piped()).spawn().context("cannot start the mount's process")?;
+    command.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(Stdio::piped());
+    let mut child = command.spawn().context("cannot start the mount's process")?;
+    // Standard error can be a file in the mount that the child replaces. The child closes the pipe before it reports.
+    let mut messages = child.stderr.take().expect("standard error is a pipe");
+    std::io::copy(&mut messages, &mut std::io::stderr())
+        .or_else(|_| std::io::copy(&mut messages, &mut std::io::sink()))?;
     let first_line = child.stdout.take().and_then(|output| BufReader::new(output).lines().next()).transpose()?;
     if first_line.as_deref() != Some(READY_LINE) {
         let exit_status = child.wait()?;

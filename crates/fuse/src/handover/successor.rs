@@ -4,7 +4,6 @@ use std::fs;
 use std::io;
 use std::os::fd::OwnedFd;
 use std::os::linux::net::SocketAddrExt;
-use std::os::unix::fs::MetadataExt;
 use std::os::unix::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -22,6 +21,7 @@ use tokio::net::UnixStream;
 
 use super::channel::Channel;
 use super::inode_tables::ReceivedTables;
+use super::own_files::release_own_files;
 use super::snapshot::MountSnapshot;
 use super::{
     COMMITTED, FileReference, HandoverError, Instruction, Introduction, MountOrigin, Offer, PREPARED,
@@ -89,9 +89,7 @@ impl Predecessor {
         })?;
         require(offer.process_id != 1, || "it is process 1, whose exit would end its successor too".to_owned())?;
         require(offer.mount_point == mount_point, || format!("its mount point is {}", offer.mount_point.display()))?;
-        require(fs::metadata("/proc/self/exe")?.dev() != fs::metadata(mount_point)?.dev(), || {
-            "this executable is in the mount that it would serve. Copy it to a local disk".to_owned()
-        })?;
+        release_own_files(mount_point)?;
         // Each thread that reads requests opens the device again.
         fs::File::options().read(true).write(true).open("/dev/fuse")?;
         let process = rustix::process::pidfd_open(convert_process_id(offer.process_id)?, PidfdFlags::empty());

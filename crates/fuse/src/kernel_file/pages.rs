@@ -65,6 +65,12 @@ impl KernelFile {
 }
 
 impl MountState {
+    /// Writes and drops the pages of every file that can have dirty ones.
+    pub async fn write_dirty_pages(&self) {
+        let files = Vec::from_iter(self.files.list_files().iter().map(|file| file.get_inode().kernel_file.clone()));
+        join_all(files.into_iter().filter(|file| file.has_exclusive_lease()).map(KernelFile::release_lease)).await;
+    }
+
     /// Reads pages for a mapping or for `sendfile`.
     pub async fn read_pages(
         self: &Arc<Self>,

@@ -1,0 +1,45 @@
+"""What a mount saves and detaches when it gets SIGTERM."""
+
+import os
+import signal
+import threading
+import time
+
+from harness.cluster import get_mount_path, get_mount_point, run_epochfs, start_cluster, stop_nodes
+from harness.environment import CLUSTER_DIRECTORY
+from harness.files import write_file
+from harness.processes import Call, Worker, run_program, wait_until
+
+RECORD = b"x" * 4096
+
+
+def test_sigterm_saves_the_returned_writes_of_running_programs():
+    start_cluster("--servers", 3, "--mounts", 2, "--groups", 16)
+    flags = {"written": os.O_WRONLY | os.O_CREAT, "appended": os.O_WRONLY | os.O_CREAT | os.O_APPEND}
+    counts, stop_event = {name: [] for name in flags}, threading.Event()
+
+    def write_records(name):
+        descriptor = os.open(get_mount_path(0, name), flags[name])
+        while not stop_event.is_set():
+            counts[name].append(os.write(descriptor, RECORD))
+            time.sleep(0.0005)
+
+    writers = [Call(write_records, name) for name in flags]
+    wait_until(lambda: min(map(len, counts.values())) >= 300, 120, "300 writes")
+    stop_nodes(["mount-0"], signal.SIGTERM)
+    stop_event.set()
+    assert all(writer.wait_for_end(60) for writer in writers)
+    sizes = {name: os.stat(get_mount_path(1, name)).st_size for name in flags}
+    assert sizes == {name: sum(counts[name]) for name in flags}
+
+
+def test_sigterm_of_a_detached_mount_leaves_the_newer_one():
+    start_cluster("--servers", 3, "--mounts", 2, "--groups", 16)
+    mount_point, program = get_mount_point(0), Worker()
+    # The program's descriptor keeps the former mount's process running.
+    program.evaluate_expression(f"os.open('{mount_point}', os.O_RDONLY)")
+    run_program("umount", "--lazy", mount_point)
+    run_epochfs("mount", "--config", CLUSTER_DIRECTORY / "client.toml", mount_point)
+    stop_nodes(["mount-0"], signal.SIGTERM)
+    write_file(get_mount_path(0, "checkpoint"), b"saved")
+    assert get_mount_path(1, "checkpoint").exists(), "the saved file is in the local directory below the mount point"
