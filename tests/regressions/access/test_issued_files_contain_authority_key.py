@@ -32,5 +32,6 @@ def test_issued_file_has_no_authority_key_and_replaces_one_that_has():
     clean_path, leaked_path = CLUSTER_DIRECTORY / "alice.toml", STATE_DIRECTORY / "leaked.toml"
     marker, mount_point = "-----BEGIN CERTIFICATE-----", get_mount_path(0, "")
     leaked_path.write_text(clean_path.read_text().replace(marker, read_authority_key(CLUSTER_DIRECTORY) + marker, 1))
-    assert "authority's private key" in run_epochfs("--config", leaked_path, "mount", mount_point).stderr
+    assert "authority's private key" in show_epochfs("--config", leaked_path, "status", timeout=30).stderr
+    run_epochfs("--config", leaked_path, "mount", mount_point)
     assert show_epochfs("--config", clean_path, "mount", "--replace", "--max-pause", "10s", mount_point).returncode == 0

@@ -11,6 +11,7 @@ import signal
 from pathlib import Path
 
 import pytest
+from harness.access import ACCESS_ACL, encode_acl
 from harness.cluster import (
     get_json,
     get_mount_path,
@@ -25,6 +26,7 @@ from harness.cluster import (
     unmount_all,
     wait_for_health,
 )
+from harness.commands import get_quota
 from harness.environment import CLUSTER_DIRECTORY, KIB, MIB, OLD_BINARY, STATE_DIRECTORY
 from harness.files import read_file, write_file
 from harness.operations import reset_service, restore_namespace, upgrade_nodes, wait_for_command
@@ -33,6 +35,7 @@ from harness.processes import run_program, wait_until
 # The feature version of each release.
 RELEASES = {"d43210b": 1, "75473a1": 2, "5a3ec60": 3, "c66a8388": 4}
 FILE_SIZES = {"empty": 0, "small": 100, "blocks": 200 * KIB + 1, "directory/large": 5 * MIB}
+NAMED_USER_ACL = encode_acl(0o660, 0, users=[(1000, 6)])
 HOLE_END = 3 * MIB
 MODIFICATION_TIME_NS = 1_700_000_000_123_456_789
 FIXTURE_DIRECTORY = Path(__file__).parent / "fixtures"
@@ -79,11 +82,37 @@ def check_tree(root):
     assert status.st_mtime_ns == MODIFICATION_TIME_NS
 
 
+def write_settings(root):
+    """Uses what feature version 4 has added."""
+    (root / "step-1").mkdir(parents=True)
+    run_epochfs("quota", "set", root, "--bytes", "64MiB", binary=OLD_BINARY)
+    run_epochfs("policy", "set", root, "--redundancy", "coded", "--purge-unused-after", "30d", binary=OLD_BINARY)
+    write_file(root / "step-1/rank-0", generate_data("rank-0", 2 * MIB))
+    run_epochfs("checkpoint", "commit", root / "step-1", binary=OLD_BINARY)
+    write_file(root / "immutable", b"immutable")
+    os.setxattr(root / "immutable", ACCESS_ACL, NAMED_USER_ACL)
+    run_program("chattr", "+i", root / "immutable")
+
+
+def check_settings(root):
+    assert read_file(root / "latest/rank-0") == generate_data("rank-0", 2 * MIB)
+    assert os.getxattr(root / "immutable", ACCESS_ACL) == NAMED_USER_ACL
+    for name in ["immutable", "step-1/rank-0"]:
+        with pytest.raises(PermissionError):
+            os.unlink(root / name)
+    policy_text = run_epochfs("policy", "show", root).stdout
+    assert "coded" in policy_text and "30" in policy_text, policy_text
+    assert get_quota(root)["used_bytes"] == 2 * MIB + len(b"immutable")
+    assert os.statvfs(root).f_blocks * os.statvfs(root).f_frsize == 64 * MIB
+
+
 def write_fixture(release, archive_path):
     """Leaves the stopped cluster in CLUSTER_DIRECTORY."""
     options = ["--servers", 6, "--mounts", 2, "--groups", 16, "--capacity", "1GiB", "--session-timeout", "20s"]
     start_cluster(*options, binary=OLD_BINARY)
     write_tree(get_mount_path(0, "stored"))
+    if RELEASES[release] >= 4:
+        write_settings(get_mount_path(0, "project"))
     run_epochfs("local", "down", CLUSTER_DIRECTORY, binary=OLD_BINARY)
     start_cluster(binary=OLD_BINARY)
     BACKUP_DIRECTORY.mkdir()
@@ -104,7 +133,9 @@ def write_fixture(release, archive_path):
     run_program("tar", "-cSf", archive_path, "-I", "xz -9", *exclusions, "-C", STATE_DIRECTORY, "cluster", "backups")
 
 
-def check_all_files():
+def check_all_files(release):
+    if RELEASES[release] >= 4:
+        check_settings(get_mount_path(0, "project"))
     for mount_index, name in enumerate(["logged", "stored"]):
         check_tree(get_mount_path(mount_index, name))
     with open(get_mount_path(1, "open"), "r+b") as file:
@@ -121,7 +152,7 @@ def test_stopped_cluster(release):
         run_program("tar", "-xf", archive_path, "-C", STATE_DIRECTORY)
     start_cluster()
     assert get_json("upgrade", "status")["feature_version"] == 4
-    check_all_files()
+    check_all_files(release)
     write_tree(get_mount_path(0, "before-finish"))
 
     # The command is refused until the sessions of the killed mounts have ended.
@@ -131,7 +162,7 @@ def test_stopped_cluster(release):
     write_tree(get_mount_path(0, "after-finish"))
     run_epochfs("local", "down", CLUSTER_DIRECTORY)
     start_cluster()
-    check_all_files()
+    check_all_files(release)
     for name in ["before-finish", "after-finish"]:
         check_tree(get_mount_path(1, name))
     run_epochfs("migration", "wait")
@@ -142,9 +173,11 @@ def test_stopped_cluster(release):
     wait_for_command("restore", "map", BACKUP_DIRECTORY / "map")
     wait_for_health()
     mount_all()
-    check_all_files()
+    check_all_files(release)
     restore_namespace(BACKUP_DIRECTORY / "namespace")
-    assert os.listdir(get_mount_path(0, "")) == ["stored"]
+    assert set(os.listdir(get_mount_path(0, ""))) == ({"stored", "project"} if RELEASES[release] >= 4 else {"stored"})
+    if RELEASES[release] >= 4:
+        check_settings(get_mount_path(0, "project"))
     check_tree(get_mount_path(0, "stored"))
     assert get_json("upgrade", "status")["feature_version"] == status["latest_feature_version"]
 
@@ -173,7 +206,7 @@ def test_stored_fragments_are_rebuilt():
 
 @pytest.mark.skipif(not OLD_BINARY, reason="EPOCHFS_PREVIOUS does not name a build of the previous release")
 def test_rolling_upgrade_needs_the_finished_previous_one():
-    run_program("tar", "-xf", FIXTURE_DIRECTORY / "75473a1.tar.xz", "-C", STATE_DIRECTORY)
+    run_program("tar", "-xf", FIXTURE_DIRECTORY / "5a3ec60.tar.xz", "-C", STATE_DIRECTORY)
     start_cluster(binary=OLD_BINARY)
     for name in ["mount-1", "storage-0"]:
         stop_nodes([name], signal.SIGTERM)
@@ -181,11 +214,11 @@ def test_rolling_upgrade_needs_the_finished_previous_one():
         if name == "storage-0" and result.returncode == 0:
             # `local start` waits only for the port if it gets no status in time. The server reads the map afterwards.
             wait_until(lambda: get_node("storage-0")["pid"] is None, 120, "the exit of storage-0")
-            assert "it has feature version 2" in read_log(name)
+            assert "it has feature version 3" in read_log(name)
         else:
-            assert result.returncode != 0 and "it has feature version 2" in result.stderr, result
+            assert result.returncode != 0 and "it has feature version 3" in result.stderr, result
         start_nodes([name], binary=OLD_BINARY)
-    check_all_files()
+    check_all_files("5a3ec60")
     wait_until(lambda: run_epochfs("upgrade", "finish", binary=OLD_BINARY, check=False).returncode == 0, 120, "finish")
     upgrade_nodes()
-    check_all_files()
+    check_all_files("5a3ec60")
