@@ -18,7 +18,7 @@ impl Config {
     /// Returns an endpoint that connects with the file's credentials.
     pub fn create_endpoint(&self) -> Result<Endpoint> {
         if self.credentials.authority.contains("PRIVATE KEY") {
-            tracing::warn!(
+            tracing::error!(
                 "credentials.authority contains the authority's private key, which can issue every role. Delete its \
                  PRIVATE KEY section from the configuration file and from every copy; see the manual's page on security"
             );
