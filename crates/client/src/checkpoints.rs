@@ -142,7 +142,7 @@ impl Client {
         self.mutate(Operation::BeginCheckpointCheck(directory_id)).await?;
         let result = scan_tree(session, directory_id, user).await?;
         let result = result.and_then(|scan| check_file_count(scan.1.file_count, expected_file_count).map(|()| scan));
-        let (check_id, FileTotals { file_count, byte_count, period, last_save }) = match result {
+        let (check_id, FileTotals { file_count, byte_count, period, last_save, .. }) = match result {
             Ok(scan) => scan,
             Err(refusal) => return Ok(Err(refusal)),
         };

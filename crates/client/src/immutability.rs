@@ -57,9 +57,18 @@ impl Client {
 
     /// Returns whether the inode is immutable now. Unlike [`Self::get_attributes`], it waits for no writer.
     pub async fn is_immutable(&self, inode_id: InodeId) -> Result<bool, Error> {
+        self.query_immutability(IsImmutable { inode_id, ignores_seal: false }).await
+    }
+
+    /// Like [`Self::is_immutable`], but from feature version 5 a committed checkpoint does not count.
+    pub async fn has_immutable_flag(&self, inode_id: InodeId) -> Result<bool, Error> {
+        self.query_immutability(IsImmutable { inode_id, ignores_seal: true }).await
+    }
+
+    async fn query_immutability(&self, request: IsImmutable) -> Result<bool, Error> {
         match self.get_upgraded_session("the immutable flag").await {
             Err(Error::UpgradeUnfinished(_)) => Ok(false),
-            session => session?.call_metadata(&IsImmutable { inode_id }).await,
+            session => session?.call_metadata(&request).await,
         }
     }
 }

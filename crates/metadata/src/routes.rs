@@ -240,7 +240,11 @@ impl Routes<'_> {
             leader.get_removal_backlog().await
         });
         self.add_method("is_immutable", |leader, request: IsImmutable| async move {
-            leader.query_state(|state| Ok(state.get_committed_attributes(request.inode_id)?.is_immutable)).await
+            let is_immutable = |state: &crate::state::State| match request.ignores_seal {
+                true => state.has_immutable_flag(request.inode_id),
+                false => Ok(state.get_committed_attributes(request.inode_id)?.is_immutable),
+            };
+            leader.query_state(is_immutable).await
         });
         self.add_method("get_quota", |leader, request: GetQuota| async move {
             leader.query_state(|state| state.get_quota(request)).await

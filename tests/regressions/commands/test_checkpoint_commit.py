@@ -7,7 +7,9 @@ import os
 import pytest
 from harness.access import use_identity
 from harness.cluster import find_leader, get_mount_path, get_mount_point, run_epochfs, stop_nodes
+from harness.commands import send_command
 from harness.environment import STATE_DIRECTORY
+from harness.files import get_outcome
 from harness.processes import Worker, run_program, wait_until
 from harness.users import OTHER_ID, USER_ID, run_as_user, start_shared_cluster
 
@@ -147,3 +149,24 @@ def test_file_of_a_killed_mount_is_refused_and_the_commit_survives_the_leader():
     (directory / "0").write_bytes(CONTENTS)
     commit_checkpoint(directory, "--expect-files", 2, "--keep-last", 1)
     assert sorted(os.listdir(get_mount_path(0, "run"))) == ["b", "latest"]
+
+
+def test_checkpoints_with_an_immutable_entry_or_a_mount_point_stay():
+    start_run()
+    flagged, mounted = write_checkpoint("flagged"), write_checkpoint("mounted")
+    commit_checkpoint(flagged)
+    identity = ("setpriv", f"--reuid={USER_ID}", f"--regid={USER_ID}", "--clear-groups")
+    assert run_program(*identity, "chattr", "+i", flagged / "inner/1", check=False).returncode != 0
+    run_program("chattr", "+i", flagged / "inner/1")
+    for path in (flagged, flagged.parent):
+        assert "immutable" in run_epochfs("remove-tree", path, check=False).stderr
+    assert commit_checkpoint(mounted, "--expect-files", 2, "--keep-last", 1)["removed_count"] == 0
+    run_program("chattr", "-i", flagged / "inner/1")
+
+    run_program("mount", "--types", "tmpfs", "tmpfs", mounted / "inner")
+    assert f"{mounted}/inner: another file system" in run_as_user("remove-tree", mounted).stderr
+    command = {"remove_tree": {"name": list(b"mounted"), "directory_id": mounted.stat().st_ino}}
+    assert get_outcome(send_command, mounted.parent, command) == "EPERM"
+    assert commit_checkpoint(write_checkpoint("next"), "--expect-files", 2, "--keep-last", 1)["removed_count"] == 0
+    run_program("umount", mounted / "inner")
+    assert commit_checkpoint(write_checkpoint("last"), "--expect-files", 2, "--keep-last", 1)["removed_count"] == 3

@@ -57,6 +57,13 @@ impl Inode {
         self.state.lock().size.record_lost_write();
     }
 
+    /// Makes the next commit report a write that the caller could not make. As on Linux, the attempt sets the times.
+    pub fn record_refused_write(&self) {
+        let (time, size) = (self.session.estimate_service_time(), &mut self.state.lock().size);
+        size.record_change(0, time);
+        size.record_lost_write();
+    }
+
     /// Returns when the file is trimmed below the writes that were lost so far. The lease lock must not be held.
     pub async fn trim_lost_writes(self: &Arc<Self>) -> Result<(), Error> {
         if !self.state.lock().size.bounds.needs_trim() {

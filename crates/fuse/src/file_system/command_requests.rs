@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use epochfs_client::Error;
 use epochfs_client::metadata::{
-    InodeId, LATEST_LINK_NAME, ListUnusedFiles, MetadataError, PurgeBatch, ReadPurgeLog, User,
+    InodeId, LATEST_LINK_NAME, ListUnusedFiles, MetadataError, ProtectedEntry, Protection, PurgeBatch, ReadPurgeLog,
+    User,
 };
 use fuser::{Errno, INodeNo, ReplyEmpty, ReplyXattr, Request};
 use serde::Serialize;
@@ -44,6 +45,14 @@ fn encode_result(result: Result<impl Serialize, Error>) -> Result<Value, String>
 impl MountState {
     async fn check_tree_removal(&self, caller: Caller, directory_id: InodeId) -> Result<RemovalCheck, Error> {
         let protected_entry = self.client.find_protected_entry(caller.read_checked_user()?, directory_id).await?;
+        let protected_entry = match protected_entry {
+            Some(entry) => Some(entry),
+            None => self
+                .list_nested_mounts(caller, directory_id)
+                .await?
+                .pop()
+                .map(|(names, _)| ProtectedEntry { path: names.join(&b'/'), protection: Protection::MountPoint }),
+        };
         Ok(RemovalCheck { directory_id, protected_entry })
     }
 
@@ -62,11 +71,17 @@ impl MountState {
         match command {
             Command::RemoveTree { name, directory_id } => {
                 let (entry, user) = ((inode_id, name.as_slice()), caller.read_checked_user()?);
+                if self.list_nested_mounts(caller, inode_id).await?.iter().any(|(names, _)| names[0] == name) {
+                    return Err(MetadataError::NotPermitted.into());
+                }
                 // After `ESTALE` the kernel would repeat the call, with the same `directory_id`.
                 self.change_entries(&[entry], self.client.remove_tree_as(user, entry, directory_id)).await
             }
             Command::CommitCheckpoint { name, directory_id, keep_count } => {
                 let (entry, user) = ((inode_id, name.as_slice()), caller.read_checked_user()?);
+                // Any committed checkpoint can be among the expired ones, so all stay while one has a mount point.
+                let mounts = self.list_nested_mounts(caller, inode_id).await?;
+                let keep_count = keep_count.filter(|_| !mounts.iter().any(|(_, sibling)| sibling.is_immutable));
                 let commit = self.client.commit_checked_checkpoint(user, entry, directory_id, keep_count);
                 self.change_entries(&[(inode_id, LATEST_LINK_NAME)], commit).await
             }

@@ -30,7 +30,12 @@ impl MountState {
     }
 
     async fn set_immutable_flag(&self, caller: Caller, inode_id: InodeId, is_immutable: bool) -> Result<(), Errno> {
-        if self.get_immutable_flag(inode_id).await? == is_immutable {
+        // A committed checkpoint is shown with the flag, but only the flag itself keeps it from being removed.
+        let is_unchanged = match is_immutable {
+            true => self.client.has_immutable_flag(inode_id).await.map_err(convert_error)?,
+            false => !self.get_immutable_flag(inode_id).await?,
+        };
+        if is_unchanged {
             return Ok(());
         }
         // The kernel checks the capability only if it has seen another value, which another mount can have changed since.

@@ -23,6 +23,7 @@ impl Leader {
             | Operation::Link { .. }
             | Operation::Allocate(_)
             | Operation::SetQuota { .. }
+            | Operation::SetImmutable { .. }
             | Operation::PurgeFiles(_) => true,
             Operation::SetAttributes { changes, .. } => changes.concerns_writers(),
             ref operation => !self.is_supported(operation) || self.needs_priority_permit(operation),

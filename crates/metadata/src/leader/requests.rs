@@ -26,7 +26,11 @@ impl Leader {
         let (size_bytes, session_id) = (check_request_limits(&request)?, request.session_id);
         let (mut end_offset, mut timestamp_exchange, mut grant) = (None, None, None);
         match request.operation {
-            Operation::Resize { inode_id, is_grow_only, .. } => {
+            Operation::Resize { inode_id, size, is_grow_only, .. } => {
+                if size == 0 && !is_grow_only {
+                    // The eviction of a dead writer marks the file as incomplete, so it must precede the truncation.
+                    self.exchange_timestamps(inode_id, Some(session_id)).await?;
+                }
                 end_offset = self.prepare_resize(inode_id, session_id, is_grow_only).await?;
             }
             Operation::SetAttributes { inode_id, changes, ref mut last_timestamp, .. }
@@ -42,6 +46,11 @@ impl Leader {
             }
             Operation::SetQuota { directory_id, ref changes, ref mut has_space } => {
                 (*has_space, grant) = self.request_reservation(directory_id, changes.reserved_bytes).await?;
+            }
+            Operation::SetImmutable { inode_id, .. }
+                if self.read_state(|state| state.ignores_immutable_flag(inode_id))? =>
+            {
+                return Err(MetadataError::NotPermitted.into());
             }
             Operation::PurgeFiles(_) => self.check_purge_version()?,
             Operation::Allocate(ref mut allocation) => {

@@ -100,15 +100,16 @@ impl Leader {
     }
 
     async fn advance_removal(&self, root_id: InodeId) -> RequestResult<()> {
-        let find_former_parent = |state: &State| match state.get_detached_trees().get(&root_id) {
-            Some(tree) if tree.cursor.is_none() => state.get_former_parent(root_id).map(Some),
+        let list_parents = |state: &State| match state.get_detached_trees().get(&root_id) {
+            Some(tree) if tree.cursor.is_none() => state.list_return_parents(root_id).map(Some),
             _ => Ok(None),
         };
-        let Some(parent_id) = self.read_state(find_former_parent)? else {
+        let Some(mut parent_ids) = self.read_state(list_parents)? else {
             return self.propose_small(Change::SweepTree { root_id, step_count: SWEEP_STEP_COUNT }).await.map(drop);
         };
-        tracing::warn!(%root_id, %parent_id, "a removed tree has entries that its user may not remove; returning them");
-        let ticket = self.recall_directories(&[parent_id, InodeId::ROOT]).await;
+        tracing::warn!(%root_id, parent_id = %parent_ids[0], "a removed tree has entries that its user may not remove; returning them");
+        parent_ids.push(InodeId::ROOT);
+        let ticket = self.recall_directories(&parent_ids).await;
         self.propose_with_ticket(Change::ReattachTree(root_id), size_of::<Change>(), Some(ticket), None).await?;
         // The same root can be detached again at once.
         self.tree_counts.0.lock().remove(&root_id);

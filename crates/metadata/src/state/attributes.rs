@@ -59,6 +59,9 @@ impl State {
         require(!self.may_defer_changes_elsewhere(inode_id, session_id), MetadataError::LeaseHeld)?;
         inode.mark_changed(last_timestamp.map_or(self.now, |timestamp| timestamp.get_next().max(self.now)));
         let changes = DeferredChanges::default().add_changes(changes, inode.change_time);
+        if changes.user_id.is_some_and(|user_id| user_id != inode.permissions.user_id) {
+            self.record_protection_change(&mut inode);
+        }
         apply_changes(&mut inode, &changes);
         if let Some(change) = acl_change {
             self.change_acl(&mut inode, *change)?;

@@ -3,6 +3,7 @@
 //! Invariant: while a check exists, no entry of its tree has changed since its start, and no file was opened for writing.
 //! A file that a scan has found without a writer therefore stays as it is.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use epochfs_protocol::metadata::{
@@ -21,8 +22,8 @@ use super::keys::RowKind;
 use super::tree_scan::{find_protection, is_owner};
 use super::{State, StateResult, require};
 
-/// A refused check remains until its tree changes. Beyond this number, the oldest one is cancelled.
-const MAX_CHECK_COUNT: usize = 4096;
+/// A refused check remains until its tree changes. Beyond this number, the owner with the most loses the oldest one.
+pub(super) const MAX_CHECK_COUNT: usize = if cfg!(test) { 16 } else { 4096 };
 /// Entries of one page. The state is locked for a few milliseconds.
 const PAGE_ENTRY_COUNT: usize = 2048;
 /// A large directory is split into at most this many ranges, which a client scans concurrently.
@@ -35,6 +36,9 @@ struct CheckpointCheck {
     check_id: u64,
     /// The user and the result of the last scan that has passed.
     result: Option<(Option<User>, CheckpointSummary)>,
+    /// The owner of the tree's root.
+    #[serde(with = "epochfs_types::since_v5")]
+    owner_id: u32,
 }
 
 #[derive(Debug, Default)]
@@ -45,8 +49,11 @@ pub struct CheckpointChecks {
     last_saves: DirectoryCache<(Timestamp, SessionId), MAX_SAVED_DIRECTORY_COUNT>,
 }
 
-/// Returns the time of the creation of `file`, or a later one if its access time has changed since.
+/// Returns the time of the creation of `file`, or a later one if it predates feature version 5 and has been read.
 fn estimate_creation_time(file: &Inode) -> Timestamp {
+    if file.creation_time != Timestamp::default() {
+        return file.creation_time.min(file.change_time);
+    }
     let is_access_time_set = file.access_time_set_at != Timestamp::default();
     if is_access_time_set { file.change_time } else { file.access_time.min(file.change_time) }
 }
@@ -94,16 +101,23 @@ impl State {
         if self.is_being_checked(root_id) || self.is_sealed(root_id, &root)? {
             return Ok(());
         }
-        let checks = &self.checkpoint_checks.checks;
-        if checks.len() >= MAX_CHECK_COUNT
-            && let Some((&oldest_id, _)) = checks.iter().min_by_key(|(_, check)| check.check_id)
+        if self.checkpoint_checks.checks.len() >= MAX_CHECK_COUNT
+            && let Some(cancelled_id) = self.select_cancelled_check()
         {
-            self.end_checkpoint_check(oldest_id);
+            self.end_checkpoint_check(cancelled_id);
         }
-        let check = CheckpointCheck { check_id: self.allocate_id(), result: None };
+        let owner_id = if self.get_feature_version() >= FeatureVersion::V5 { root.permissions.user_id } else { 0 };
+        let check = CheckpointCheck { check_id: self.allocate_id(), result: None, owner_id };
         self.put_checkpoint_check(root_id, check);
         self.discard_tree_marks();
         Ok(())
+    }
+
+    /// Returns the root of the oldest check of the owner who has the most.
+    fn select_cancelled_check(&self) -> Option<InodeId> {
+        let (checks, mut counts) = (&self.checkpoint_checks.checks, BTreeMap::<u32, usize>::new());
+        checks.values().for_each(|check| *counts.entry(check.owner_id).or_default() += 1);
+        checks.iter().min_by_key(|(_, check)| (Reverse(counts[&check.owner_id]), check.check_id)).map(|(id, _)| *id)
     }
 
     pub(super) fn end_checkpoint_check(&mut self, root_id: InodeId) {
@@ -124,8 +138,9 @@ impl State {
         user: Option<User>,
         summary: CheckpointSummary,
     ) -> StateResult<()> {
-        require(self.find_check_id(root_id) == Some(check_id), MetadataError::CheckCancelled)?;
-        self.put_checkpoint_check(root_id, CheckpointCheck { check_id, result: Some((user, summary)) });
+        let check = self.checkpoint_checks.checks.get(&root_id).filter(|check| check.check_id == check_id);
+        let owner_id = check.ok_or(MetadataError::CheckCancelled)?.owner_id;
+        self.put_checkpoint_check(root_id, CheckpointCheck { check_id, result: Some((user, summary)), owner_id });
         Ok(())
     }
 
@@ -176,9 +191,11 @@ impl State {
                 } else if inode.is_directory() {
                     page.remaining_ranges.push(EntryRange::new(inode_id));
                 } else if inode.get_data().is_ok() {
+                    let name_count = u64::from(inode.link_count);
                     page.totals.add_totals(FileTotals {
                         file_count: 1,
-                        byte_count: inode.size / u64::from(inode.link_count),
+                        byte_count: inode.size / name_count,
+                        byte_fraction: (inode.size % name_count * FileTotals::FRACTIONS_PER_BYTE).div_ceil(name_count),
                         period: Some((estimate_creation_time(&inode), inode.change_time)),
                         last_save: None,
                     });
@@ -204,9 +221,11 @@ impl State {
         inode: &Inode,
     ) -> StateResult<Option<CheckpointDefect>> {
         let user = request.user.as_ref();
-        let protection = match is_owner(user, inode) {
+        // The owner of both could change their modes.
+        let protection = match is_owner(user, inode) && is_owner(user, parent) {
             true => inode.is_immutable.then_some(Protection::Immutable),
-            false => find_protection(user, parent, inode),
+            false => find_protection(user, parent, inode)
+                .filter(|protection| *protection != Protection::UnreadableDirectory || !is_owner(user, inode)),
         };
         // A restore before feature version 5 has set only `has_excess_bytes` for the writes that followed its backup.
         let has_lost_write = inode.get_data().is_ok_and(|data| data.has_lost_write || data.has_excess_bytes);

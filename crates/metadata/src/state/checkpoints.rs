@@ -28,6 +28,9 @@ pub struct Seal {
     /// Orders the commits. It is `None` once the tree is detached.
     sequence: Option<u64>,
     checkpoint: CommittedCheckpoint,
+    /// Number of the tree's inodes that have the flag of `chattr +i`. Any of them keeps the whole tree.
+    #[serde(with = "epochfs_types::since_v5")]
+    pub immutable_count: u64,
 }
 
 /// The path and the result of a commit. It is a stored format.
@@ -82,6 +85,16 @@ impl State {
         self.discard_tree_marks();
     }
 
+    /// Call it when an inode of the checkpoint `root_id` gets or loses the flag of `chattr +i`.
+    pub(super) fn count_immutable_entry(&mut self, root_id: InodeId, is_immutable: bool) -> StateResult<()> {
+        let mut root = self.read_inode(root_id)?;
+        if let Some(seal) = &mut root.seal {
+            seal.immutable_count = seal.immutable_count.saturating_add_signed(if is_immutable { 1 } else { -1 });
+        }
+        self.put_inode(root_id, &root);
+        Ok(())
+    }
+
     fn find_latest_link(&self, parent_id: InodeId) -> StateResult<Option<(InodeId, Inode)>> {
         let link_id = self.get_bucket(parent_id, LATEST_LINK_NAME)?.get_target();
         link_id.map(|link_id| Ok((link_id, self.read_inode(link_id)?))).transpose()
@@ -134,7 +147,8 @@ impl State {
         }
         let summary = self.get_check_result(root_id, user.as_ref())?;
         let link_bucket = self.get_bucket(entry.parent_id, LATEST_LINK_NAME)?;
-        if link_bucket.get_target().is_none() {
+        let adds_link = link_bucket.get_target().is_none();
+        if adds_link {
             link_bucket.check_vacant()?;
         }
         let siblings = keep_count.map(|_| self.list_committed_siblings(entry.parent_id)).transpose()?;
@@ -145,13 +159,17 @@ impl State {
         let path = self.build_directory_path(root_id, MAX_SHOWN_PATH_BYTES)?;
 
         let mut root = self.get_directory(root_id)?;
+        if adds_link && expired_siblings.is_empty() && self.get_feature_version() >= FeatureVersion::V5 {
+            self.check_new_inode(self.get_entry_quota(entry.parent_id, &parent), root.permissions.user_id)?;
+        }
         // The commit is a change for the checks of enclosing trees.
         self.begin_inode_change(root_id, &root)?;
         self.end_checkpoint_check(root_id);
         let checkpoint =
             CommittedCheckpoint { summary, commit_time: self.now, removed_count: expired_siblings.len() as u64 };
         let sequence = self.allocate_id();
-        root.seal = Some(Box::new(Seal { sequence: Some(sequence), checkpoint: checkpoint.clone() }));
+        root.seal =
+            Some(Box::new(Seal { sequence: Some(sequence), checkpoint: checkpoint.clone(), immutable_count: 0 }));
         root.mark_changed(self.now);
         self.put_inode(root_id, &root);
         self.register_seal(root_id, &root);
@@ -165,7 +183,7 @@ impl State {
 
     /// Points `latest` at a name, with the owner of that checkpoint, or removes it.
     ///
-    /// No limit applies, because the commit frees space. The link is a new inode, because kernels cache targets.
+    /// The caller checks the limits. The link is a new inode, because kernels cache targets.
     fn replace_latest_link(&mut self, parent_id: InodeId, target: Option<(Name, Permissions)>) -> StateResult<()> {
         let (entry, old_link) = (get_link_entry(parent_id), self.find_latest_link(parent_id)?);
         let location = self.locate_entry(&entry)?;

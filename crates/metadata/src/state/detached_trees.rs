@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use epochfs_protocol::metadata::{EntryName, FileCursor, InodeId, MetadataError, Protection, User};
 use epochfs_raft::StateError;
 use epochfs_runtime::{Safeguard, is_safeguard_enabled, record_coverage};
+use epochfs_types::FeatureVersion;
 use serde::{Deserialize, Serialize};
 
 use super::cache::DirectoryCache;
@@ -27,6 +28,12 @@ pub struct DetachedTree {
     pub cursor: Option<FileCursor>,
     /// The sum of the `allocated_bytes` of the entries before the cursor, modulo 2^64.
     pub swept_bytes: u64,
+    /// `Header::last_id` at the removal. The sweep ignores a protection with a higher `Inode::protection_id`.
+    #[serde(with = "epochfs_types::since_v5")]
+    start_id: u64,
+    /// The directories whose quotas enclosed the tree, the innermost first.
+    #[serde(with = "epochfs_types::since_v5")]
+    quota_ids: Vec<InodeId>,
 }
 
 impl DetachedTree {
@@ -139,8 +146,33 @@ impl State {
         self.change_entry(entry.parent_id, (parent, bucket), Some(&root), None);
         self.retire_checkpoint(root_id)?;
         let cursor = Some(FileCursor { directory_id: root_id, cookie: 0 });
-        self.put_detached_tree(root_id, Some(DetachedTree { user, cursor, swept_bytes: 0 }));
+        let (start_id, quota_ids) = match self.get_feature_version() >= FeatureVersion::V5 {
+            true => (self.header.last_id, self.list_enclosing_quotas(entry.parent_id)?),
+            false => Default::default(),
+        };
+        self.put_detached_tree(root_id, Some(DetachedTree { user, cursor, swept_bytes: 0, start_id, quota_ids }));
         Ok(())
+    }
+
+    /// Call it when the owner or the flag of `inode` changes, which another name permits also after a tree's removal.
+    pub(super) fn record_protection_change(&mut self, inode: &mut Inode) {
+        if !self.detached.trees.is_empty() && self.get_feature_version() >= FeatureVersion::V5 {
+            inode.protection_id = self.allocate_id();
+        }
+    }
+
+    /// Returns whether `entry` was protected when `tree` was detached.
+    fn was_protected(&self, tree: &DetachedTree, entry: &TreeEntry) -> StateResult<bool> {
+        if entry.protection.is_none() {
+            return Ok(false);
+        }
+        let inode = self.read_inode(entry.inode_id)?;
+        if inode.protection_id <= tree.start_id {
+            return Ok(true);
+        }
+        let parent = self.read_inode(entry.name.parent_id)?;
+        let protection = find_protection(tree.user.as_ref(), &parent, &Inode { is_immutable: false, ..inode });
+        Ok(protection.is_some_and(|protection| protection != Protection::StickyParent))
     }
 
     /// Runs `change`, which finds the directories of the detached trees.
@@ -161,7 +193,10 @@ impl State {
         let (entries, next_cursor) = self.scan_tree(tree.build_scan(root_id), cursor, step_count as usize)?;
         tree.swept_bytes = add_allocated_bytes(tree.swept_bytes, &entries);
         tree.cursor = next_cursor;
-        for entry in entries.iter().filter(|entry| entry.protection.is_none()) {
+        for entry in &entries {
+            if self.was_protected(&tree, entry)? {
+                continue;
+            }
             match self.change_detached_tree(|state| state.remove_entry(&entry.name, entry.is_directory, None)) {
                 Err(Failure::Refused(MetadataError::NotEmpty)) => {}
                 result => result?,
@@ -177,9 +212,24 @@ impl State {
         Ok(())
     }
 
-    /// Returns the directory that had the entry of a detached tree.
-    pub fn get_former_parent(&self, root_id: InodeId) -> StateResult<InodeId> {
-        Ok(get_directory_entry(&self.read_inode(root_id)?)?.parent_id)
+    /// Returns the directories to which a detached tree can return, in the order of preference.
+    ///
+    /// The first is its former parent. The next ones keep its entries under the quotas that they have had.
+    pub fn list_return_parents(&self, root_id: InodeId) -> StateResult<Vec<InodeId>> {
+        let former_parent_id = get_directory_entry(&self.read_inode(root_id)?)?.parent_id;
+        let quota_ids = self.detached.trees.get(&root_id).into_iter().flat_map(|tree| tree.quota_ids.iter().copied());
+        Ok([former_parent_id].into_iter().chain(quota_ids).collect())
+    }
+
+    /// Begins the change of the first of [`Self::list_return_parents`] that accepts an entry, and returns it.
+    fn select_return_parent(&mut self, root_id: InodeId) -> StateResult<Option<InodeId>> {
+        for parent_id in self.list_return_parents(root_id)? {
+            let parent = self.get_directory(parent_id);
+            if split_failure(parent.and_then(|parent| self.begin_inode_change(parent_id, &parent)))?.is_ok() {
+                return Ok(Some(parent_id));
+            }
+        }
+        Ok(None)
     }
 
     /// Returns what the sweep has left of a tree to its former name, or else to a name with its ID.
@@ -189,12 +239,13 @@ impl State {
         }
         let mut root = self.read_inode(root_id)?;
         let former_entry = get_directory_entry(&root)?;
-        let former_parent = self.get_directory(former_entry.parent_id);
-        let has_parent =
-            split_failure(former_parent.and_then(|parent| self.begin_inode_change(former_entry.parent_id, &parent)))?
-                .is_ok();
-        let parent_id = if has_parent { former_entry.parent_id } else { InodeId::ROOT };
+        let selected_id = self.select_return_parent(root_id)?;
+        let (has_parent, parent_id) =
+            (selected_id == Some(former_entry.parent_id), selected_id.unwrap_or(InodeId::ROOT));
         if !has_parent {
+            if self.is_recording_uses() {
+                self.restart_periods(&mut root);
+            }
             // The tree leaves the directories that protected it.
             (root.permissions.user_id, root.permissions.mode) = (0, 0o700);
             if self.header.policy_revision != 0 {

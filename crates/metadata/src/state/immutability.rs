@@ -5,6 +5,7 @@
 
 use epochfs_protocol::metadata::{Attributes, InodeId, MetadataError};
 use epochfs_runtime::{Safeguard, is_safeguard_enabled};
+use epochfs_types::FeatureVersion;
 
 use super::cache::DirectoryCache;
 use super::inode::{Body, Inode};
@@ -61,16 +62,30 @@ impl State {
         if matches!(&inode.body, Body::Regular(data) if data.was_sealed) {
             return Ok(true);
         }
+        Ok(self.find_sealed_root(inode_id, inode)?.is_some())
+    }
+
+    fn find_sealed_root(&self, inode_id: InodeId, inode: &Inode) -> StateResult<Option<InodeId>> {
         let directory_id = if inode.is_directory() { Some(inode_id) } else { inode.parents.iter_ids().next() };
-        directory_id.map_or(Ok(false), |id| Ok(self.get_tree_marks(id)?.sealed_id.is_some()))
+        directory_id.map_or(Ok(None), |id| Ok(self.get_tree_marks(id)?.sealed_id))
+    }
+
+    /// Returns whether setting the flag would succeed without effect, as under a seal before feature version 5.
+    pub fn ignores_immutable_flag(&self, inode_id: InodeId) -> StateResult<bool> {
+        Ok(self.get_feature_version() < FeatureVersion::V5 && self.is_sealed(inode_id, &self.get_inode(inode_id)?)?)
+    }
+
+    /// Returns whether the inode has the flag of `chattr +i`, which a seal does not imply.
+    pub fn has_immutable_flag(&self, inode_id: InodeId) -> StateResult<bool> {
+        Ok(self.get_inode(inode_id)?.is_immutable)
     }
 
     /// Call it before a change of `inode`, of its names, or of its entries.
     pub(super) fn begin_inode_change(&mut self, inode_id: InodeId, inode: &Inode) -> StateResult<()> {
-        let is_sealed = self.is_sealed(inode_id, inode)? && !self.is_sweeping();
+        let is_sealed = self.is_sealed(inode_id, inode)?;
         let is_refused = inode.is_immutable || (is_sealed && is_safeguard_enabled(Safeguard::CheckpointSeal));
-        // A restore removes the files whose data is gone.
-        require(!is_refused || self.is_restoring(), MetadataError::NotPermitted)?;
+        // A sweep has checked its entries itself, and a restore removes the files whose data is gone.
+        require(!is_refused || self.is_sweeping() || self.is_restoring(), MetadataError::NotPermitted)?;
         self.cancel_enclosing_checks(inode_id, inode)
     }
 
@@ -95,16 +110,21 @@ impl State {
     pub(super) fn set_immutable(&mut self, inode_id: InodeId, is_immutable: bool) -> StateResult<Attributes> {
         let mut inode = self.get_inode(inode_id)?;
         require(inode.is_directory() || inode.get_data().is_ok(), MetadataError::NotRegularFile)?;
-        if self.is_sealed(inode_id, &inode)? {
-            require(is_immutable, MetadataError::NotPermitted)?;
-        } else if inode.is_immutable != is_immutable {
+        let is_sealed = self.is_sealed(inode_id, &inode)?;
+        // No call removes a seal.
+        require(!is_sealed || is_immutable || inode.is_immutable, MetadataError::NotPermitted)?;
+        if inode.is_immutable != is_immutable && !self.ignores_immutable_flag(inode_id)? {
             require(!self.is_being_written(inode_id), MetadataError::OpenForWriting)?;
+            let seal_id = self.find_sealed_root(inode_id, &inode)?;
+            seal_id.map_or(Ok(()), |root_id| self.check_attached(root_id))?;
             self.cancel_enclosing_checks(inode_id, &inode)?;
             self.header.immutable_count =
                 self.header.immutable_count + u64::from(is_immutable) - u64::from(inode.is_immutable);
             inode.is_immutable = is_immutable;
             inode.mark_changed(self.now);
+            self.record_protection_change(&mut inode);
             self.put_inode(inode_id, &inode);
+            seal_id.map_or(Ok(()), |root_id| self.count_immutable_entry(root_id, is_immutable))?;
         }
         Ok(self.build_attributes(inode_id, &inode))
     }

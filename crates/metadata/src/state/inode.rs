@@ -50,6 +50,12 @@ pub struct Inode {
     /// An upper bound of the elapsed time of a file's last use. That of a directory applies to each of its files.
     #[serde(with = "epochfs_types::since_v5")]
     pub used_until: Duration,
+    /// It is 0 in an inode from before feature version 5.
+    #[serde(with = "epochfs_types::since_v5")]
+    pub creation_time: Timestamp,
+    /// Orders the last change of a file's owner or flag after the removals that were then unfinished.
+    #[serde(with = "epochfs_types::since_v5")]
+    pub protection_id: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -118,6 +124,8 @@ impl Inode {
             purge_policy: None,
             quota_id: None,
             used_until: Duration::ZERO,
+            creation_time: now,
+            protection_id: 0,
         }
     }
 

@@ -67,9 +67,9 @@ pub fn is_owner(user: Option<&User>, inode: &Inode) -> bool {
 
 /// Returns what keeps `user` from removing `inode` from `parent`, apart from the protection of its own entries.
 ///
-/// A committed checkpoint is removed as a whole, so its entries have none.
+/// A committed checkpoint is removed as a whole, so it has the protection of its immutable entries, and they need no other.
 pub fn find_protection(user: Option<&User>, parent: &Inode, inode: &Inode) -> Option<Protection> {
-    if parent.is_immutable || inode.is_immutable {
+    if parent.is_immutable || inode.is_immutable || inode.seal.as_ref().is_some_and(|seal| seal.immutable_count > 0) {
         return Some(Protection::Immutable);
     }
     let (user, is_owner) = (user?, is_owner(user, inode));

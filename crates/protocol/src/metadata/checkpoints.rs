@@ -147,6 +147,9 @@ pub struct FileTotals {
     pub file_count: u64,
     /// The sum of their sizes. Each name of a file has an equal share.
     pub byte_count: u64,
+    /// The remainders of those shares, rounded up to units of [`Self::FRACTIONS_PER_BYTE`].
+    #[serde(with = "epochfs_types::since_v5")]
+    pub byte_fraction: u64,
     /// The first creation and the last change.
     pub period: Option<(Timestamp, Timestamp)>,
     /// The time and the client of the last save, if the leader has applied it since its start.
@@ -154,10 +157,16 @@ pub struct FileTotals {
 }
 
 impl FileTotals {
+    /// It exceeds the number of names in a tree, so the rounding errors add up to less than a byte.
+    pub const FRACTIONS_PER_BYTE: u64 = 1 << 32;
+
     /// Adds the files of `other`.
     pub fn add_totals(&mut self, other: Self) {
         self.file_count += other.file_count;
-        self.byte_count = self.byte_count.saturating_add(other.byte_count);
+        let fraction = self.byte_fraction.saturating_add(other.byte_fraction);
+        self.byte_count =
+            self.byte_count.saturating_add(other.byte_count).saturating_add(fraction / Self::FRACTIONS_PER_BYTE);
+        self.byte_fraction = fraction % Self::FRACTIONS_PER_BYTE;
         let periods = self.period.into_iter().chain(other.period);
         self.period = periods.reduce(|left, right| (left.0.min(right.0), left.1.max(right.1)));
         self.last_save = self.last_save.max(other.last_save);
@@ -186,7 +195,9 @@ pub enum CheckpointDefect {
     #[error("it is still open for writing; close it, or wait for the eviction of its client")]
     OpenForWriting,
     /// See `SizeCommit::has_lost_write`. The eviction of a writer counts too.
-    #[error("it has lost a write, or its writer was evicted; truncate it to zero or replace it, and write it again")]
+    #[error(
+        "it has lost a write, had no space for one, or its writer was evicted; truncate it to zero or replace it, and write it again"
+    )]
     LostWrite,
     /// It has a name outside the tree.
     #[error("it has a hard link outside the checkpoint; remove that link, or copy the file")]

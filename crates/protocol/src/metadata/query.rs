@@ -180,4 +180,7 @@ pub struct Statistics {
 pub struct IsImmutable {
     /// The inode.
     pub inode_id: InodeId,
+    /// Whether only the flag counts, and not a committed checkpoint.
+    #[serde(with = "epochfs_types::since_v5")]
+    pub ignores_seal: bool,
 }

@@ -53,6 +53,9 @@ pub enum Protection {
     /// `EPERM`.
     #[error("it is a committed checkpoint of another user")]
     ForeignCheckpoint,
+    /// `EPERM`. Only a mount finds it.
+    #[error("another file system is mounted on it")]
+    MountPoint,
 }
 
 /// Returns when no client can use a lease on a directory of a tree that was detached before.

@@ -30,7 +30,8 @@ fn get_path(index: usize) -> String {
 }
 
 async fn read_file(client: &Client, index: usize) -> Result<(), Error> {
-    let file = client.open_path(&get_path(index), OpenOptions::READ).await?;
+    // Only an open by inode can omit the handle.
+    let file = client.open_inode(client.resolve_path(&get_path(index)).await?.inode_id, OpenOptions::READ).await?;
     assert_eq!(file.read(0, 100).await?.concat(), get_path(index).into_bytes(), "wrong data");
     file.close().await
 }

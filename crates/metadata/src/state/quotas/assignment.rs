@@ -36,6 +36,11 @@ impl State {
         Ok(self.has_quotas().then_some(directory_id))
     }
 
+    /// Returns the quotas of `directory_id` and above it, the innermost first.
+    pub(in crate::state) fn list_enclosing_quotas(&self, directory_id: InodeId) -> StateResult<Vec<InodeId>> {
+        Ok(self.quotas.iter_chain(self.find_enclosing_quota(directory_id)?).map(|(id, _)| id).collect())
+    }
+
     /// Moves `inode`, which the caller then stores, to `quota_id`.
     pub(in crate::state) fn assign_quota(&mut self, inode_id: InodeId, inode: &mut Inode, quota_id: Option<InodeId>) {
         if std::mem::replace(&mut inode.quota_id, quota_id) == quota_id {

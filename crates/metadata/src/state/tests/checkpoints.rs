@@ -5,6 +5,7 @@ use std::num::NonZeroU32;
 
 use super::paths::*;
 use super::*;
+use crate::state::checkpoint_checks::MAX_CHECK_COUNT;
 
 impl Namespace {
     /// Does what a client does before the commit, and returns the number of files.
@@ -237,4 +238,73 @@ fn large_directory_is_scanned_in_ranges() {
         request.ranges = page.remaining_ranges;
     }
     assert_eq!(file_counts, [0, 2048, 2048, FILE_COUNT - 4096]);
+}
+
+#[test]
+fn immutable_entry_keeps_its_checkpoint_also_after_a_restore() {
+    let mut namespace = create_namespace();
+    namespace.write_checkpoint("/run/a", USER_ID, 0);
+    let flagged_ids = ["/run/a", "/run/a/file"].map(|path| namespace.resolve_path(path).unwrap());
+    flagged_ids.iter().for_each(|id| namespace.set_immutable(*id, true).unwrap());
+    let mut namespace = namespace.restore_backup();
+    for (flagged_id, name) in flagged_ids.into_iter().zip(["b", "c"]) {
+        namespace.write_checkpoint(&format!("/run/{name}"), USER_ID, 1);
+        assert_eq!(namespace.detach_tree("/run/a"), Err(MetadataError::NotPermitted));
+        namespace.finish_removals(100);
+        namespace.expect_files(&["a", name]);
+        namespace.set_immutable(flagged_id, false).unwrap();
+    }
+    namespace.write_checkpoint("/run/d", USER_ID, 1);
+    assert_eq!(namespace.set_immutable(flagged_ids[1], true), Err(MetadataError::StaleInode));
+    namespace.finish_removals(100);
+    namespace.expect_files(&["d"]);
+}
+
+#[test]
+fn own_file_in_a_directory_that_the_user_cannot_empty_is_refused() {
+    let mut namespace = create_namespace();
+    namespace.create_paths(["/run/a/"]);
+    namespace.create_as("/run/a/foreign/", OTHER_ID, 0o755);
+    namespace.create_paths(["/run/a/foreign/file"]);
+    let expected = ("foreign/file".to_owned(), CheckpointDefect::Protected(Protection::UnwritableParent));
+    assert_eq!(namespace.get_defect("/run/a"), expected);
+}
+
+#[test]
+fn checks_of_one_user_cancel_none_of_another() {
+    let mut namespace = create_namespace();
+    namespace.create_paths(["/run/a/", "/run/a/file"]);
+    namespace.check_checkpoint("/run/a", None).unwrap();
+    for index in 0..2 * MAX_CHECK_COUNT {
+        let root_id = namespace.create_as(&format!("/{index}/"), OTHER_ID, 0o755);
+        namespace.mutate(Operation::BeginCheckpointCheck(root_id)).unwrap();
+    }
+    namespace.mutate(namespace.build_commit("/run/a", None, 0)).unwrap();
+}
+
+#[test]
+fn totals_are_exact_for_a_file_that_has_several_names_and_was_read() {
+    let mut namespace = create_namespace();
+    let [root_id, file_id] = namespace.create_paths(["/run/a/", "/run/a/0"]);
+    let creation_time = namespace.fixture.time;
+    let handle = namespace.open_path("/run/a/0", Access::Write).unwrap();
+    namespace.mutate(Operation::Resize { inode_id: file_id, size: 10, is_grow_only: true, commit: None }).unwrap();
+    namespace.fixture.close_file(handle, None);
+    (1..7).for_each(|index| namespace.link(file_id, &format!("/run/a/{index}")));
+    namespace.fixture.apply(Change::RecordAccesses(vec![(file_id, namespace.fixture.time.get_next())])).unwrap();
+    namespace.mutate(Operation::BeginCheckpointCheck(root_id)).unwrap();
+    let request = ScanCheckpoint { root_id, check_id: None, user: None, ranges: vec![EntryRange::new(root_id)] };
+    let totals = namespace.fixture.state.scan_checkpoint(&request).unwrap().unwrap().totals;
+    assert_eq!((totals.byte_count, totals.period.unwrap().0), (10, creation_time));
+}
+
+#[test]
+fn first_link_needs_room_under_the_file_limit() {
+    let mut namespace = create_namespace();
+    namespace.limit_file_count("/run", 2);
+    namespace.create_paths(["/run/a/", "/run/a/file"]);
+    namespace.check_checkpoint("/run/a", None).unwrap();
+    assert_eq!(namespace.mutate(namespace.build_commit("/run/a", None, 0)), Err(MetadataError::QuotaExceeded));
+    namespace.limit_file_count("/run", 3);
+    namespace.mutate(namespace.build_commit("/run/a", None, 0)).unwrap();
 }

@@ -88,6 +88,12 @@ impl Namespace {
         files.into_iter().map(|file| String::from_utf8(file.path).unwrap()).collect()
     }
 
+    pub fn limit_file_count(&mut self, path: &str, file_count: u64) {
+        let changes = Box::new(QuotaChanges { files: Some(QuotaLimit::AtMost(file_count)), ..Default::default() });
+        let directory_id = self.resolve_path(path).unwrap();
+        self.mutate(Operation::SetQuota { directory_id, changes, has_space: true }).unwrap();
+    }
+
     pub fn get_inode_count(&self) -> u64 {
         self.fixture.state.get_sizes().inode_count
     }

@@ -241,3 +241,48 @@ fn contents_that_were_replaced_before_the_upgrade_keep_three_copies() {
     namespace.rename("/file", "/renamed");
     assert!(!namespace.query_file(handle.inode_id).0);
 }
+
+#[test]
+fn protection_through_another_name_after_the_removal_does_not_return_the_tree() {
+    let mut namespace = Namespace::new(FeatureVersion::LATEST);
+    namespace.create_paths(["/tree/"]);
+    namespace.create_as("/tree/sticky/", OTHER_ID, 0o1777);
+    let [flagged_id, owned_id] = namespace.create_paths(["/tree/flagged", "/tree/sticky/owned"]);
+    namespace.link(flagged_id, "/flagged");
+    namespace.link(owned_id, "/owned");
+    namespace.detach_tree("/tree").unwrap();
+    namespace.set_immutable(flagged_id, true).unwrap();
+    let changes = AttributeChanges { user_id: Some(OTHER_ID), ..Default::default() };
+    let (inode_id, last_timestamp, required_owner_id, acl_change) = (owned_id, None, None, None);
+    namespace
+        .mutate(Operation::SetAttributes { inode_id, changes, last_timestamp, required_owner_id, acl_change })
+        .unwrap();
+    namespace.finish_removals(100);
+    assert_eq!(Vec::from_iter(namespace.list_files()), ["/flagged", "/owned"]);
+    assert_eq!(namespace.get_inode_count(), 3);
+}
+
+#[test]
+fn tree_without_its_parent_returns_under_its_quota_with_a_new_purge_period() {
+    let mut namespace = Namespace::new(FeatureVersion::LATEST);
+    let [home_id, ..] =
+        namespace.create_paths(["/home/", "/home/inner/", "/home/inner/parent/", "/home/inner/parent/tree/"]);
+    namespace.limit_file_count("/home", 100);
+    namespace.limit_file_count("/home/inner", 50);
+    let locked_id = namespace.create_as("/home/inner/parent/tree/locked/", USER_ID, 0o500);
+    namespace.create_paths(["/home/inner/parent/tree/locked/file"]);
+    let period = Some(MIN_PURGE_PERIOD);
+    namespace.mutate(Operation::SetPurgeRule { directory_id: home_id, owner_id: None, period }).unwrap();
+    let root_id = namespace.detach_tree("/home/inner/parent/tree").unwrap();
+    for path in ["/home/inner/parent", "/home/inner"] {
+        namespace.mutate(Operation::RemoveDirectory(namespace.get_entry(path), None, None)).unwrap();
+    }
+    namespace.fixture.elapsed_time += MIN_PURGE_PERIOD;
+    namespace.finish_removals(100);
+    while namespace.fixture.state.has_recounts() {
+        namespace.fixture.apply(Change::CountQuotas).unwrap();
+    }
+    assert_eq!(Vec::from_iter(namespace.list_files()), [format!("/home/not-removed-{root_id}-0/locked/file")]);
+    assert_eq!(namespace.fixture.get_attributes(locked_id).quota_id, Some(home_id));
+    assert_eq!(namespace.fixture.state.get_purge_policy(locked_id).unwrap().arrival_elapsed_time, MIN_PURGE_PERIOD);
+}
