@@ -150,7 +150,7 @@ def test_disk_that_is_mounted_after_the_start_is_read():
 
 @pytest.mark.skipif(not OLD_BINARY, reason="EPOCHFS_PREVIOUS is not set")
 def test_disk_that_the_previous_release_has_drained_is_not_formatted():
-    start_cluster_on_small_disks(3, binary=OLD_BINARY)
+    start_cluster_on_small_disks(4, binary=OLD_BINARY)
     file_names, server_ids = write_files(4), list_server_ids()
     directories = [add_disk(name, binary=OLD_BINARY) for name in ["storage-0", "storage-1"]]
     drain_disk("storage-0", get_data_directory("storage-0"), binary=OLD_BINARY)
