@@ -91,10 +91,11 @@ impl Leader {
 
     pub async fn list_clients(&self) -> RequestResult<Vec<ClientStatus>> {
         let mut clients = self.query_state(|state| Ok(state.list_clients())).await?;
+        let mut report_bytes = 0;
         for client in &mut clients {
             client.supported_version = self.get_supported_version(client.session_id);
             client.rates = self.notifier.get_rates(client.session_id);
-            client.load_report = self.load_reports.find_report(client.session_id);
+            client.load_report = self.load_reports.find_report(client.session_id, &mut report_bytes);
             client.idle_time = self.notifier.get_idle_time(client.session_id).unwrap_or(client.idle_time);
         }
         Ok(clients)
