@@ -145,6 +145,10 @@ pub enum Safeguard {
     MaintenanceAbort,
     /// `remove --lost` keeps the last copy of any data.
     LastCopyCheck,
+    /// The copies of a server that hangs or is cut off do not count.
+    UnreachableCopies,
+    /// A member that lacks only payloads stays a holder of its group's versions.
+    PartialHolders,
     /// An empty map service serves only its creation, the storage servers' offers and its restore.
     EmptyMapFilter,
     /// A server reports the data that it cannot repair.

@@ -6,6 +6,7 @@
 use std::collections::BTreeSet;
 
 use epochfs_map::{Group, Server, ServerState};
+use epochfs_runtime::{Safeguard, is_safeguard_enabled};
 use epochfs_types::ServerId;
 
 use crate::state::{MapState, ServerRecord};
@@ -36,7 +37,10 @@ impl ServerRecord {
 
 /// Returns whether `server` counts as a source of data.
 pub(crate) fn is_reachable(server: &Server) -> bool {
-    server.is_reachable()
+    match is_safeguard_enabled(Safeguard::UnreachableCopies) {
+        true => server.is_reachable(),
+        false => server.down_since.is_none(),
+    }
 }
 
 impl MapState {

@@ -205,8 +205,8 @@ impl Service {
 
     async fn list_corrupt_data(self: Arc<Self>, _: ListCorruptData) -> LeaderResponse<Vec<CorruptData>> {
         self.node.confirm_leadership().await?;
-        let view = self.get_view();
-        Ok(run_blocking(move || status::list_corrupt_data(&view.state)).await)
+        let state = self.copy_current_state()?;
+        Ok(run_blocking(move || status::list_corrupt_data(&state)).await)
     }
 
     async fn get_revision(self: Arc<Self>, _: GetRevision) -> LeaderResponse<Revision> {
@@ -314,7 +314,9 @@ impl Service {
             return Ok(Err(refusal));
         }
         let (view, silent_ids, coded) = self.observe_failures().await?;
-        Ok(run_blocking(move || status::check_stop(&view.state, &names, &silent_ids, &coded)).await)
+        let mut state = view.state.clone();
+        state.record_reports(&self.list_new_reports()?);
+        Ok(run_blocking(move || status::check_stop(&state, &names, &silent_ids, &coded)).await)
     }
 
     async fn set_maintenance(self: Arc<Self>, request: SetMaintenance) -> LeaderResponse<Result<(), AdminRefusal>> {

@@ -12,6 +12,11 @@ fn index_on_one_disk_is_detected() {
 }
 
 #[test]
+fn missing_payloads_that_count_as_a_lost_history_are_detected() {
+    require_failure(Safeguard::PartialHolders, "dead_disks_in_three_servers", "false loss");
+}
+
+#[test]
 fn maintenance_that_outlasts_a_failure_is_detected() {
     require_failure(Safeguard::MaintenanceAbort, "maintenance_delays_repair", "late repair");
 }

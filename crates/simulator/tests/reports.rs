@@ -14,6 +14,11 @@ fn status_that_counts_empty_substitutes_is_detected() {
 }
 
 #[test]
+fn counted_copy_of_a_hung_server_is_detected() {
+    require_failure(Safeguard::UnreachableCopies, "approvals_beside_a_hung_server", "false status");
+}
+
+#[test]
 fn unlisted_damaged_file_is_detected() {
     require_failure(Safeguard::DamagedGroupList, MAINTENANCE_SCENARIO, "unlisted damage");
 }

@@ -109,8 +109,9 @@ pub async fn discard_lost_data(global: &GlobalArguments, erases_suspected_copies
     let group_count = admin.discard_lost_data(erases_suspected_copies).await?;
     let mut text = match group_count {
         0 if has_damaged_extents => {
-            "No group has lost a last copy. Coded data with too few fragments stays unreadable: \
-            delete or overwrite the files that `epochfs locate --damaged` lists."
+            "No group has lost a last copy. Coded data with too few fragments stays unreadable. \
+            `epochfs locate --damaged` lists the files, and the servers whose return or missing disks may help. \
+            Otherwise, delete or overwrite the files."
                 .to_owned()
         }
         0 => "No group has data without any copy.".to_owned(),

@@ -2,7 +2,7 @@
 
 use epochfs_map::{Configuration, FormerMember, Member, ServerState};
 use epochfs_protocol::map::{ActivateProposals, Activation, ReportComplete};
-use epochfs_runtime::record_coverage;
+use epochfs_runtime::{Safeguard, is_safeguard_enabled, record_coverage};
 
 use super::{Change, MAX_EPOCH_RECORDS, MapState};
 
@@ -122,7 +122,9 @@ impl MapState {
             }
             let group = &mut self.map.groups[index.to_usize()];
             group.configuration.iter_mut().for_each(|active| active.is_complete[position] = is_complete);
-            self.group_records[index.to_usize()].copies.add_complete_holder(group, member.server_id);
+            if is_complete || is_safeguard_enabled(Safeguard::PartialHolders) {
+                self.group_records[index.to_usize()].copies.add_complete_holder(group, member.server_id);
+            }
             if *group != previous {
                 group.changed_revision = change.use_revision();
                 change.groups.push(*index);

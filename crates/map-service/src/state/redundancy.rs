@@ -159,7 +159,7 @@ impl MapState {
         let group = &mut self.map.groups[index];
         group.past_ranges = ranges;
         for ((member, is_complete), is_partial) in next.members.iter().zip(next.is_complete).zip(is_partial) {
-            if is_complete || is_partial {
+            if is_complete || (is_partial && is_safeguard_enabled(Safeguard::PartialHolders)) {
                 history.add_complete_holder(group, member.server_id);
             } else if active.find_member(member.server_id).is_some_and(|position| active.is_complete[position]) {
                 // A complete member has gaps only if it has restarted with an old disk.
