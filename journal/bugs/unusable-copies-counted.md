@@ -13,6 +13,7 @@ and its payloads counted as missing only after a read of each had failed.
 a read, and withdraws its completeness in them, so the release rule keeps the former members. Its heartbeats carry the bytes of
 such disks, which covers its former groups and its fragments. A migration is incomplete while a draining server is a member.
 The hung server itself, or the one with the failed disk, may still be stopped.
+The new scenario then found that `locate --damaged` counted the fragments of a hung server, which answers from its index.
 
 **Tests.** `disks/test_unusable_copies_do_not_count.py`, `state/tests/copies.rs`, and the scenario `approvals_beside_a_hung_server`
 without `UnreachableCopies`.

@@ -131,7 +131,7 @@ impl AdminClient {
 
     /// Returns the known states of the fragments of `lists`.
     ///
-    /// It omits those whose holders do not answer, and those that may be intact on a disk which is only unmounted.
+    /// It omits those whose holders do not answer or are unreachable, and those that may be intact on a disk which is only unmounted.
     async fn check_fragments(&self, map: &ClusterMap, lists: &ExtentLists) -> BTreeMap<FragmentKey, FragmentState> {
         let mut keys_by_holder = BTreeMap::<ServerId, Vec<FragmentKey>>::new();
         for (key, receipt) in lists.values().flatten().flatten().flat_map(|extent| extent.descriptor.iter_fragments()) {
@@ -148,6 +148,10 @@ impl AdminClient {
                 }
                 let Ok(reply) = result else { break };
                 states.extend(keys.iter().copied().zip(reply.response));
+            }
+            // A server that hangs or is cut off can still answer from its index.
+            if !map.servers.get(&server_id).is_some_and(|server| server.is_reachable()) {
+                states.retain(|(_, state)| *state == FragmentState::Missing);
             }
             let is_corrupt = |(_, state): &(FragmentKey, FragmentState)| *state == FragmentState::Corrupt;
             if states.iter().any(is_corrupt) && self.may_have_failed_disk(map, server_id).await {
