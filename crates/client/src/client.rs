@@ -26,10 +26,20 @@ struct Shared {
     resources: Arc<Resources>,
     /// `None` after `close`.
     session_handle: Mutex<Option<SessionHandle>>,
-    /// Held while the session is replaced or closed.
-    replacement_mutex: tokio::sync::Mutex<()>,
+    /// Held while the session is replaced or closed. It has the error of the close.
+    replacement_mutex: tokio::sync::Mutex<Option<Error>>,
     /// The replaced sessions, which may still have open files.
     evicted_sessions: Mutex<Vec<Weak<Session>>>,
+}
+
+impl Shared {
+    async fn close_session(&self, session: &Session) -> Result<(), Error> {
+        self.resources.cancelled_calls.refuse_file_changes().await;
+        self.resources.cancelled_calls.wait_for_calls(None).await;
+        session.close().await?;
+        let evicted_sessions = Vec::from_iter(self.evicted_sessions.lock().iter().filter_map(Weak::upgrade));
+        if evicted_sessions.iter().any(|session| session.has_lost_writes()) { Err(Error::SessionEnded) } else { Ok(()) }
+    }
 }
 
 impl Client {
@@ -44,21 +54,17 @@ impl Client {
 
     /// Saves the writes of all files, and ends the session. Later calls fail with [`Error::SessionEnded`].
     ///
-    /// It first waits for the running writes. It fails if a file that is still open has lost a write.
+    /// It first waits for the running writes. It fails if a file that is still open has lost a write. A repeated call
+    /// has the same result.
     pub async fn close(&self) -> Result<(), Error> {
         let shared = self.shared.clone();
         run_to_completion(async move {
-            let _replacement_guard = shared.replacement_mutex.lock().await;
-            let Some(session_handle) = shared.session_handle.lock().take() else { return Ok(()) };
-            shared.resources.cancelled_calls.refuse_file_changes().await;
-            shared.resources.cancelled_calls.wait_for_calls(None).await;
-            session_handle.session.close().await?;
-            let evicted_sessions = Vec::from_iter(shared.evicted_sessions.lock().iter().filter_map(Weak::upgrade));
-            if evicted_sessions.iter().any(|session| session.has_lost_writes()) {
-                Err(Error::SessionEnded)
-            } else {
-                Ok(())
+            let mut close_error = shared.replacement_mutex.lock().await;
+            let session_handle = shared.session_handle.lock().take();
+            if let Some(session_handle) = session_handle {
+                *close_error = shared.close_session(&session_handle.session).await.err();
             }
+            close_error.clone().map_or(Ok(()), Err)
         })
         .await
     }

@@ -56,7 +56,7 @@ impl Client {
     ///
     /// It returns false if the session then has to time out, as after a crash.
     pub async fn close_within(&self, timeout: Duration) -> Result<bool, Error> {
-        let Some(session) = self.find_session() else { return Ok(true) };
+        let Some(session) = self.find_session() else { return self.close().await.map(|()| true) };
         let give_up = async {
             loop {
                 let was_clean = session.is_clean() && !session.has_lost_writes();

@@ -6,6 +6,7 @@ use std::task::{Context, Poll};
 use std::time::{Duration, SystemTime};
 
 use epochfs_instrumentation::{Hooks, install_hooks};
+use epochfs_types::FeatureVersion;
 use futures::future::BoxFuture;
 use tokio::task::AbortHandle;
 
@@ -27,9 +28,9 @@ pub trait Host: Send + Sync {
     fn get_boot_time(&self) -> Duration;
     /// See [`crate::is_safeguard_enabled`].
     fn is_safeguard_enabled(&self, safeguard: Safeguard) -> bool;
-    /// See [`is_upgrade_simulated`].
-    fn is_upgrade_simulated(&self) -> bool {
-        false
+    /// See [`get_initial_version`].
+    fn get_initial_version(&self) -> FeatureVersion {
+        FeatureVersion::LATEST
     }
     /// See [`crate::record_coverage`].
     fn record_coverage(&self, name: &'static str);
@@ -49,9 +50,14 @@ pub(crate) fn get_host() -> Option<Arc<dyn Host>> {
     HOST.try_with(Arc::clone).ok()
 }
 
-/// Returns `false`, except in a simulation whose cluster is created with the previous release's feature version.
-pub fn is_upgrade_simulated() -> bool {
-    get_host().is_some_and(|host| host.is_upgrade_simulated())
+/// Returns the feature version of a new cluster. Only a simulation can choose an earlier one than the latest.
+pub fn get_initial_version() -> FeatureVersion {
+    get_host().map_or(FeatureVersion::LATEST, |host| host.get_initial_version())
+}
+
+/// Returns [`FeatureVersion::OLDEST_RUNNING`], unless a simulation runs an earlier version.
+pub fn get_oldest_running_version() -> FeatureVersion {
+    get_initial_version().min(FeatureVersion::OLDEST_RUNNING)
 }
 
 /// Directs the instrumentation of each task to its host.

@@ -32,7 +32,7 @@ pub use budgeted_bytes::{WaiterCount, attach_permit};
 pub use buffer::{Buffer, limit_spare_buffers};
 pub use disk::{DIRECT_ALIGNMENT_BYTES, DirectoryDisk, Disk, DiskFile, DiskSpace, SECTOR_BYTES, get_descriptor_limit};
 pub use epochfs_instrumentation::{Safeguard, is_safeguard_enabled, record_coverage, record_measurement};
-pub use host::{Host, get_boot_time, get_random_u64, get_wall_time, is_upgrade_simulated};
+pub use host::{Host, get_boot_time, get_initial_version, get_oldest_running_version, get_random_u64, get_wall_time};
 pub use identity_record::IdentityRecord;
 #[cfg(feature = "simulation")]
 pub use memory_disk::{DiskFaults, MemoryDisk};

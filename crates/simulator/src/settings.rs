@@ -6,7 +6,7 @@ use epochfs_protocol::admin::SetMigration;
 use epochfs_protocol::coding::SetCoding;
 use epochfs_storage::CodingIntervals;
 use epochfs_store::StoreOptions;
-use epochfs_types::BLOCK_SIZE_BYTES;
+use epochfs_types::{BLOCK_SIZE_BYTES, FeatureVersion};
 
 use crate::node::NodeKind;
 use crate::workloads::ActorCounts;
@@ -52,8 +52,8 @@ pub struct Settings {
     pub coding: SetCoding,
     pub coding_intervals: CodingIntervals,
     pub actor_counts: ActorCounts,
-    /// Whether the cluster has the previous release's feature version, until a scenario finishes the upgrade.
-    pub is_upgrade_simulated: bool,
+    /// The cluster's feature version, until a scenario finishes the upgrade.
+    pub initial_version: FeatureVersion,
 }
 
 impl Settings {
@@ -105,7 +105,7 @@ impl Settings {
                 request_interval: draw_seconds([0, 1, 10]),
             },
             actor_counts: ActorCounts::draw(world),
-            is_upgrade_simulated: false,
+            initial_version: FeatureVersion::LATEST,
         };
         if let Some(domain_count @ 4..) = settings.domain_count
             && world.draw_bool(0.4)

@@ -36,7 +36,7 @@ async fn run_phases(world: Arc<World>, scenario: &Scenario) {
     let mut settings = Settings::draw(&world);
     (scenario.adjust_settings)(&mut settings);
     tracing::info!("{settings:?}");
-    world.is_upgrade_simulated.get_or_init(|| settings.is_upgrade_simulated);
+    world.initial_version.get_or_init(|| settings.initial_version);
     let cluster = Cluster::start(world, settings);
     let authority = cluster.create_admin_client_as(epochfs_protocol::Role::Authority);
     assert!(authority.create_cluster().await.expect("no fault has started"));

@@ -33,8 +33,8 @@ pub struct World {
     pub network: Network,
     /// The rule that this simulation runs without.
     pub disabled_safeguard: Option<Safeguard>,
-    /// Whether the cluster is created with the previous release's feature version.
-    pub is_upgrade_simulated: std::sync::OnceLock<bool>,
+    /// The feature version with which the cluster is created.
+    pub initial_version: std::sync::OnceLock<epochfs_types::FeatureVersion>,
     start_time: Instant,
     random: Mutex<SmallRng>,
     coverage: Mutex<Coverage>,
@@ -48,7 +48,7 @@ impl World {
         Arc::new(Self {
             network: Network::default(),
             disabled_safeguard,
-            is_upgrade_simulated: Default::default(),
+            initial_version: Default::default(),
             start_time: Instant::now(),
             random: Mutex::new(SmallRng::seed_from_u64(seed)),
             coverage: Mutex::default(),

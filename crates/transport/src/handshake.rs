@@ -92,7 +92,7 @@ impl Hello {
         }
         let version = self.max_version.min(peer.max_version);
         FeatureVersion::from_number(peer.max_version.get())
-            .check_rolling_upgrade()
+            .check_rolling_upgrade(FeatureVersion::OLDEST_RUNNING)
             .map_err(TransportError::Incompatible)?;
         if version < self.min_version.max(peer.min_version) {
             return Err(TransportError::Incompatible(format!(

@@ -53,15 +53,14 @@ impl FeatureVersion {
         Self::ALL.into_iter().rfind(|version| *version as u16 <= number).unwrap_or_default()
     }
 
-    /// Returns the reason and the remedy if this program cannot join a running cluster of this version.
-    pub fn check_rolling_upgrade(self) -> Result<(), String> {
-        if self >= Self::OLDEST_RUNNING {
+    /// Returns the reason and the remedy if this program cannot join a running cluster of this version, because it needs `oldest`.
+    pub fn check_rolling_upgrade(self, oldest: Self) -> Result<(), String> {
+        if self >= oldest {
             return Ok(());
         }
         Err(format!(
-            "it has feature version {self}, and a rolling upgrade to this release needs {}. Upgrade to release c66a8388 \
-             and run its `epochfs upgrade finish` first, or stop all nodes and mounts and start them with this release",
-            Self::OLDEST_RUNNING
+            "it has feature version {self}, and a rolling upgrade to this release needs {oldest}. Upgrade to release c66a8388 \
+             and run its `epochfs upgrade finish` first, or stop all nodes and mounts and start them with this release"
         ))
     }
 

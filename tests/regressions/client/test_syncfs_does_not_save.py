@@ -9,7 +9,7 @@ import pytest
 from harness.cluster import get_mount_point, get_pid, list_names, start_cluster, start_nodes, stop_nodes
 from harness.environment import BINARY, CLUSTER_DIRECTORY, IS_CONTROL, KIB, SetupError, log_message
 from harness.files import read_file, write_file
-from harness.processes import Worker, call_with_timeout, is_running, run_program, wait_until
+from harness.processes import Call, Worker, call_with_timeout, is_running, run_program, wait_until
 
 
 @pytest.fixture(autouse=True)
@@ -116,3 +116,20 @@ def test_syncfs_saves_mapped_stores():
     assert result == (file_count * KIB, False, None)
     old_indexes = [index for index in range(file_count) if read_file(f"{get_mount_point(1)}/{index}") != b"b" * KIB]
     assert old_indexes == [], f"{len(old_indexes)} files lack their stores"
+
+
+def test_syncfs_waits_for_the_writes_of_a_killed_process():
+    start_cluster("--servers", 3, "--mounts", 2, "--groups", 4, "--session-timeout", "20s")
+    write_file(path := f"{get_mount_point(0)}/file", b"a" * 64 * KIB)
+    writer = Worker()
+    descriptor = writer.evaluate_expression(f"os.open('{path}', os.O_WRONLY)")
+    stop_nodes(server_names := list_names("storage"))
+    assert writer.evaluate_expression(f"os.write({descriptor}, b'b' * {64 * KIB})") == 64 * KIB
+    writer.process.kill()
+    writer.process.wait()
+    sync = Call(run_program, "sync", "--file-system", get_mount_point(0))
+    assert not sync.wait_for_end(2), f"without a storage server, sync has {sync.describe_outcome()}"
+    start_nodes(server_names)
+    assert sync.wait_for_end(120) and not sync.error, sync.describe_outcome()
+    stop_nodes(["mount-0"])
+    assert read_file(f"{get_mount_point(1)}/file") == b"b" * 64 * KIB

@@ -111,6 +111,8 @@ fn close_of_the_client_reports_the_lost_write_of_an_open_file() {
         let file = client.open_path(PATH, OpenOptions::CREATE).await.unwrap();
         file.write(0, generate_data(1, DATA_BYTES)).await.unwrap();
         wait_until(async || file.get_size().await.unwrap() < DATA_BYTES).await;
-        assert_eq!(client.close().await.unwrap_err().get_errno(), libc::ENOSPC);
+        for _ in 0..2 {
+            assert_eq!(client.close().await.unwrap_err().get_errno(), libc::ENOSPC);
+        }
     });
 }

@@ -406,10 +406,7 @@ impl MapState {
             let group = Group { changed_revision: change.revision, ..Group::default() };
             self.map.groups = vec![group; group_count as usize];
             self.group_records = vec![GroupRecord::default(); group_count as usize];
-            self.map.feature_version = match epochfs_runtime::is_upgrade_simulated() {
-                true => FeatureVersion::OLDEST_RUNNING,
-                false => FeatureVersion::LATEST,
-            };
+            self.map.feature_version = epochfs_runtime::get_initial_version();
             self.store_coding_settings(
                 CodingSettings { is_enabled: is_coding_enabled, was_enabled: is_coding_enabled, ..self.map.coding },
                 change,
@@ -472,7 +469,7 @@ impl MapState {
 
     fn commit_change(&mut self, mut change: Change) {
         // The state or a restored map can be of an earlier release, whose encoding would omit parts of the change.
-        self.raise_feature_version(FeatureVersion::OLDEST_RUNNING, &mut change);
+        self.raise_feature_version(epochfs_runtime::get_oldest_running_version(), &mut change);
         self.reconcile_groups(&mut change);
         if change.is_revision_used {
             self.map.revision = Revision(self.map.revision.0 + 1);

@@ -32,8 +32,9 @@ impl Leader {
 
     /// Raises a new namespace, or that of an earlier release, to the version that every connected program supports.
     pub(super) async fn raise_stored_version(&self) -> RequestResult<()> {
-        if self.get_feature_version() < FeatureVersion::OLDEST_RUNNING {
-            self.propose_small(Change::RaiseFeatureVersion(FeatureVersion::OLDEST_RUNNING)).await?;
+        let oldest_version = epochfs_runtime::get_oldest_running_version();
+        if self.get_feature_version() < oldest_version {
+            self.propose_small(Change::RaiseFeatureVersion(oldest_version)).await?;
         }
         Ok(())
     }

@@ -145,3 +145,14 @@ pub(super) async fn upgrade_with_open_files(injector: Arc<Injector>) {
     }
     injector.inject_faults(&faults, FAULT_PERIOD / 2).await;
 }
+
+/// The workloads run at the previous release's feature version, and continue through `upgrade finish`.
+pub(super) async fn upgrade_between_random_faults(injector: Arc<Injector>) {
+    use Fault::*;
+    let faults = [Crash, Pause, Eviction, Partition, EmptyDisk, AddServers, DrainServers, BrokenConnections];
+    injector.inject_faults(&faults, FAULT_PERIOD / 2).await;
+    while injector.cluster.create_admin_client().finish_upgrade().await.is_err() {
+        sleep(STEP_TIME).await;
+    }
+    injector.inject_faults(&faults, FAULT_PERIOD / 2).await;
+}

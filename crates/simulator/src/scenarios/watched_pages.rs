@@ -25,7 +25,7 @@ const APPENDED_WORD: [u8; WORD_BYTES as usize] = [0xff; WORD_BYTES as usize];
 
 pub(super) fn adjust_settings(settings: &mut Settings) {
     super::kernel_pages::adjust_settings(settings);
-    settings.is_upgrade_simulated = true;
+    settings.initial_version = epochfs_types::FeatureVersion::V3;
 }
 
 /// The file has one counter for each thread, and appended words after them.

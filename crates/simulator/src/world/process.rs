@@ -6,6 +6,7 @@ use std::task::{Context, Poll, Waker};
 use std::time::{Duration, SystemTime};
 
 use epochfs_runtime::{Disk, Host, Listener, Safeguard, Stream, spawn_on_host};
+use epochfs_types::FeatureVersion;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -218,8 +219,8 @@ impl Host for Process {
         self.machine.world.disabled_safeguard != Some(safeguard)
     }
 
-    fn is_upgrade_simulated(&self) -> bool {
-        self.machine.world.is_upgrade_simulated.get() == Some(&true)
+    fn get_initial_version(&self) -> FeatureVersion {
+        self.machine.world.initial_version.get().copied().unwrap_or(FeatureVersion::LATEST)
     }
 
     fn record_coverage(&self, name: &'static str) {

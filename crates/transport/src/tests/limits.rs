@@ -56,7 +56,7 @@ fn peer_without_a_common_version_is_refused_with_both_ranges() {
                 .err()
                 .unwrap()
                 .to_string();
-        assert!(message.contains("versions 3 to 4, and this program supports 8 to 9"), "{message}");
+        assert!(message.contains("versions 4 to 5, and this program supports 8 to 9"), "{message}");
     });
 }
 
@@ -65,10 +65,10 @@ fn program_before_the_previous_release_is_refused() {
     run_with_server(ServerOptions::default(), async |server| {
         let credentials = Credentials::simulated(epochfs_types::ClusterId(7), Role::Client);
         let mut hello = Hello::new(&credentials, &EndpointOptions::default());
-        (hello.min_version, hello.max_version) = (1.into(), 2.into());
+        (hello.min_version, hello.max_version) = (2.into(), 3.into());
         let (stream, revocations) = (Box::new(server.network.open_stream()), Default::default());
         let message = handshake::connect(stream, &credentials, &hello, &revocations).await.err().unwrap().to_string();
-        assert!(message.contains("versions 3 to 4, and this program supports 1 to 2"), "{message}");
+        assert!(message.contains("versions 4 to 5, and this program supports 2 to 3"), "{message}");
 
         let ((caller, callee), new_hello) = (tokio::io::duplex(64), Hello::new(&credentials, &Default::default()));
         let (result, _) = tokio::join!(
@@ -76,7 +76,7 @@ fn program_before_the_previous_release_is_refused() {
             handshake::accept(Box::new(callee), &credentials, &hello, &revocations)
         );
         let message = result.err().unwrap().to_string();
-        assert!(message.contains("feature version 2") && message.contains("`epochfs upgrade finish`"), "{message}");
+        assert!(message.contains("feature version 3") && message.contains("`epochfs upgrade finish`"), "{message}");
     });
 }
 

@@ -16,8 +16,8 @@ use tokio::sync::{Mutex, mpsc, watch};
 use crate::{Channel, Credentials, Endpoint, EndpointOptions, Request, Responder, Router, ServerOptions};
 
 const STREAM_BUFFER_BYTES: usize = 64 << 10;
-/// Versions 1 to 1, cluster 7, client role, no encryption of file data.
-pub const CLIENT_HELLO: [u8; 14] = [3, 0, 3, 0, 7, 0, 0, 0, 0, 0, 0, 0, 0, 0];
+/// Versions 4 to 4, cluster 7, client role, no encryption of file data.
+pub const CLIENT_HELLO: [u8; 14] = [4, 0, 4, 0, 7, 0, 0, 0, 0, 0, 0, 0, 0, 0];
 
 /// The test receives the request and its responder.
 #[derive(Serialize, Deserialize)]
