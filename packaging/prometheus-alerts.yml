@@ -38,6 +38,20 @@ groups:
         annotations:
           summary: The metadata service has no leader, so files cannot be opened or closed.
           remedy: Restart a majority of its members.
+      - alert: EpochfsNamespaceRefused
+        expr: epochfs_metadata_namespace_refused == 1 and epochfs_raft_is_leader == 1
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: The metadata service refuses all clients, because its namespace is emptied, replaced or being restored.
+          remedy: "`epochfs status` says how to restore it."
+      - alert: EpochfsServiceDegraded
+        expr: epochfs_raft_usable_voters < clamp_min(epochfs_raft_voters, 5) and epochfs_raft_is_leader == 1
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "The service that {{ $labels.instance }} leads has only {{ $value }} usable members."
+          remedy: "`epochfs member list` shows which are missing, behind or full, and `epochfs status` gives the remedies."
       - alert: EpochfsDataDegraded
         expr: >-
           epochfs_map_groups_degraded > 0 and epochfs_raft_is_leader == 1

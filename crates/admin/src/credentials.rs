@@ -185,7 +185,10 @@ impl AdminClient {
         };
         // The leader may reach a member that this process does not.
         let members = self.list_members(service).await?.into_iter();
-        Ok(members.filter(|member| member.is_reachable && member.name == row.name).map(|member| member.name).collect())
+        Ok(members
+            .filter(|member| member.may_be_running() && member.name == row.name)
+            .map(|member| member.name)
+            .collect())
     }
 
     /// Makes every node refuse a credential, permanently.

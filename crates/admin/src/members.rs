@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow, ensure};
 use epochfs_protocol::admin::{Diagnosis, DiagnosisKind};
-use epochfs_protocol::raft::{ChangeMembers, GetStateDigest, ListMembers, MemberRole, MemberStatus};
+use epochfs_protocol::raft::{ChangeMembers, GetStateDigest, ListMembers, MemberCondition, MemberRole, MemberStatus};
 use futures::future::join_all;
 use serde::Serialize;
 
@@ -16,8 +16,6 @@ const DIGEST_TIMEOUT: Duration = Duration::from_secs(60);
 const DIGEST_INTERVAL: Duration = Duration::from_millis(230);
 /// A service with this many voters survives two crashes.
 const MIN_VOTER_COUNT: usize = 5;
-/// A follower that keeps up lacks fewer entries, also under load. One that needs a snapshot lacks more.
-const MAX_MISSING_ENTRY_COUNT: u64 = 5000;
 
 /// One row of `epochfs member list`. See [`MemberStatus`] for the fields.
 #[derive(Clone, Debug, Serialize)]
@@ -31,17 +29,24 @@ pub struct MemberView {
     pub is_reachable: bool,
     pub missing_entry_count: u64,
     pub is_stalled: bool,
+    pub condition: MemberCondition,
 }
 
 impl MemberView {
     fn new(service: Service, member: MemberStatus) -> Self {
-        let MemberStatus { name, address, role, is_reachable, missing_entry_count, is_stalled } = member;
+        let condition = member.get_condition();
+        let MemberStatus { name, address, role, is_reachable, missing_entry_count, is_stalled, .. } = member;
         let role = match role {
             MemberRole::Leader => "leader",
             MemberRole::Follower => "follower",
             MemberRole::Learner => "learner",
         };
-        Self { service, name, address, role, is_reachable, missing_entry_count, is_stalled }
+        Self { service, name, address, role, is_reachable, missing_entry_count, is_stalled, condition }
+    }
+
+    /// Returns whether a node answers at the member's address, whatever its log is.
+    pub fn may_be_running(&self) -> bool {
+        self.condition != MemberCondition::Unreachable
     }
 }
 
@@ -61,21 +66,51 @@ pub(crate) fn diagnose_small_services(members: &[MemberView]) -> Vec<Diagnosis> 
     [Service::Map, Service::Metadata].into_iter().filter_map(diagnose_service).collect()
 }
 
-/// Reports each reachable follower of `members` that lags. It takes no part in commits until it has caught up.
-pub(crate) fn diagnose_lagging_members(members: &[MemberView]) -> impl Iterator<Item = Diagnosis> {
-    let followers = members.iter().filter(|member| member.role == "follower" && member.is_reachable);
-    followers.filter(|member| member.missing_entry_count >= MAX_MISSING_ENTRY_COUNT).map(|member| {
+/// Reports the members of one service that are not usable. Each full member reports itself, with the missing space.
+pub(crate) fn diagnose_members(members: &[MemberView]) -> Vec<Diagnosis> {
+    let diagnose_member = |member: &MemberView| {
         let MemberView { service, name, missing_entry_count, .. } = member;
-        Diagnosis {
-            kind: DiagnosisKind::MemberDown,
-            server_names: vec![name.clone()],
-            message: format!("{name}, a member of the {service} service, lacks {missing_entry_count} log entries."),
-            remedy:
-                "Stop no other member until it has caught up. If `epochfs member list` shows no progress, check its \
-                     disk and its network."
-                    .to_owned(),
-        }
-    })
+        let subject = format!("{name}, a member of the {service} service,");
+        let wait_remedy = "Stop no other member until it has caught up. If `epochfs member list` shows no progress, \
+                           check its disk and its network.";
+        let (message, remedy) = match member.condition {
+            MemberCondition::Usable | MemberCondition::Full | MemberCondition::Unreachable => return None,
+            MemberCondition::Lagging if member.role != "follower" => return None,
+            MemberCondition::Lagging => {
+                (format!("{subject} lacks {missing_entry_count} log entries."), wait_remedy.to_owned())
+            }
+            MemberCondition::Stalled => (
+                format!("A write to the disk of {subject} does not complete."),
+                format!("Repair its disk, or run `epochfs member add {service} HOST:PORT --replace {name}`."),
+            ),
+            MemberCondition::Recovering => {
+                (format!("{subject} has restarted, and has yet to verify its log."), wait_remedy.to_owned())
+            }
+            MemberCondition::Emptied => {
+                (format!("{subject} has a new directory, and has yet to copy the state."), wait_remedy.to_owned())
+            }
+            MemberCondition::Unknown => (
+                format!("{subject} has not told its leader whether its log is current."),
+                "Stop no other member. Check its load and its network.".to_owned(),
+            ),
+        };
+        Some(Diagnosis { kind: DiagnosisKind::MemberDown, server_names: vec![name.clone()], message, remedy })
+    };
+    diagnose_unreachable_members(members).into_iter().chain(members.iter().filter_map(diagnose_member)).collect()
+}
+
+fn diagnose_unreachable_members(members: &[MemberView]) -> Option<Diagnosis> {
+    let unreachable_members = members.iter().filter(|member| !member.may_be_running());
+    let server_names = Vec::from_iter(unreachable_members.clone().map(|member| member.name.clone()));
+    let service = unreachable_members.map(|member| member.service).next()?;
+    let message = format!(
+        "The {service} service's leader cannot reach {}; {} of its {} members are left.",
+        server_names.join(", "),
+        members.len() - server_names.len(),
+        members.len()
+    );
+    let remedy = format!("Restart each, or run `epochfs member add {service} HOST:PORT --replace NAME`.");
+    Some(Diagnosis { kind: DiagnosisKind::MemberDown, server_names, message, remedy })
 }
 
 impl AdminClient {
@@ -144,8 +179,9 @@ mod tests {
             is_reachable: true,
             missing_entry_count,
             is_stalled: false,
+            condition: MemberCondition::from_intact_log(false, missing_entry_count, false),
         });
-        let results = diagnose_lagging_members(&members).map(|entry| (entry.server_names, entry.kind.get_health()));
+        let results = diagnose_members(&members).into_iter().map(|entry| (entry.server_names, entry.kind.get_health()));
         assert_eq!(Vec::from_iter(results), [(vec!["lagging".to_owned()], Health::Degraded)]);
     }
 }

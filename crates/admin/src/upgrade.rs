@@ -51,7 +51,7 @@ impl AdminClient {
                 self.list_members(service)
                     .await?
                     .into_iter()
-                    .map(|member| (member.name, member.address, member.is_reachable)),
+                    .map(|member| (member.name.clone(), member.address.clone(), member.may_be_running())),
             );
         }
         let versions = join_all(nodes.iter().map(|(_, address, _)| self.fetch_node_version(address))).await;

@@ -10,6 +10,7 @@ use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 
+use crate::namespace_record::RecordFollower;
 use crate::replica::Replica;
 
 /// The metrics that change only on the leader.
@@ -65,16 +66,24 @@ impl Metrics {
 }
 
 /// Adds the gauges that every member reads from its state.
-pub fn register_state_metrics(replica: &Arc<Replica>, registry: &mut Registry) {
-    registry.sub_registry_with_prefix("metadata").register_collector(Box::new(StateCollector(Arc::downgrade(replica))));
+pub fn register_state_metrics(replica: &Arc<Replica>, record_follower: &Arc<RecordFollower>, registry: &mut Registry) {
+    let collector =
+        StateCollector { replica: Arc::downgrade(replica), record_follower: Arc::downgrade(record_follower) };
+    registry.sub_registry_with_prefix("metadata").register_collector(Box::new(collector));
 }
 
 #[derive(Debug)]
-struct StateCollector(Weak<Replica>);
+struct StateCollector {
+    replica: Weak<Replica>,
+    record_follower: Weak<RecordFollower>,
+}
 
 impl Collector for StateCollector {
     fn encode(&self, mut encoder: DescriptorEncoder) -> std::fmt::Result {
-        let Some(replica) = self.0.upgrade() else { return Ok(()) };
+        let Some((replica, record_follower)) = self.replica.upgrade().zip(self.record_follower.upgrade()) else {
+            return Ok(());
+        };
+        let is_refused = record_follower.has_exclusion() || replica.read_state().is_restoring();
         let sizes = replica.read_state().get_sizes();
         for (name, help, value) in [
             ("inodes", "Files, directories and links", sizes.inode_count),
@@ -82,6 +91,7 @@ impl Collector for StateCollector {
             ("open_files", "Files that a client has open", sizes.open_file_count as u64),
             ("pending_repairs", "Files that wait for a truncation or a size query", sizes.repair_count as u64),
             ("cached_rows", "Rows in the write-back cache", sizes.cached_row_count as u64),
+            ("namespace_refused", "1 if the namespace is emptied, replaced or being restored", u64::from(is_refused)),
         ] {
             let gauge = ConstGauge::new(value);
             gauge.encode(encoder.encode_descriptor(name, help, None, gauge.metric_type())?)?;

@@ -84,7 +84,7 @@ pub async fn run(options: Options, resources: NodeResources) -> Result<Infallibl
     let raft = RaftNode::start(raft_options, replica.clone(), disk, &endpoint, &mut router).await?;
     raft.add_digest_method(&mut router, |transaction| Rows::load(transaction)?.compute_digest());
     raft.register_metrics(&mut registry.lock());
-    register_state_metrics(&replica, &mut registry.lock());
+    register_state_metrics(&replica, &record_follower, &mut registry.lock());
     let (fatal_errors, mut fatal_error_receiver) = mpsc::channel(1);
     let service = Arc::new(Service {
         raft,

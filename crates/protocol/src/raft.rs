@@ -19,6 +19,9 @@ define_methods! {
 /// create their service without a [`CreateService`].
 pub const MIN_BOOTSTRAP_MEMBER_COUNT: usize = 3;
 
+/// A follower that keeps up lacks fewer entries, also under load. One that needs a snapshot lacks more.
+pub const MAX_MISSING_ENTRY_COUNT: u64 = 5000;
+
 /// Asks one member for a digest of its state, all of which it reads. Members of feature version 4 lack the method.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct GetStateDigest;
@@ -93,12 +96,69 @@ pub struct MemberStatus {
     pub address: String,
     /// Function of the member.
     pub role: MemberRole,
-    /// Whether the member has answered the leader recently.
+    /// See [`MemberCondition::has_verified_log`].
     pub is_reachable: bool,
     /// Number of the leader's log entries that the member lacks.
     pub missing_entry_count: u64,
     /// Whether a write to the member's disk does not complete.
     pub is_stalled: bool,
+    /// See [`Self::get_condition`]. A leader of feature version 4 sends none.
+    #[serde(with = "epochfs_types::since_v5")]
+    pub condition: Option<MemberCondition>,
+}
+
+impl MemberStatus {
+    /// Returns how far the service can rely on the member.
+    pub fn get_condition(&self) -> MemberCondition {
+        self.condition.unwrap_or(match self.is_reachable {
+            true => MemberCondition::from_intact_log(self.is_stalled, self.missing_entry_count, false),
+            false => MemberCondition::Unreachable,
+        })
+    }
+}
+
+/// How far a service can rely on a member. Every report and every approval of a step derives from it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum MemberCondition {
+    /// It has just answered with its own ID and a current log, and can store more. Another member may stop.
+    Usable,
+    /// It acknowledges entries, but its file system is almost full.
+    Full,
+    /// It lacks [`MAX_MISSING_ENTRY_COUNT`] entries or more.
+    Lagging,
+    /// A write to its disk does not complete.
+    Stalled,
+    /// It has restarted, and has yet to verify or to complete its log, which may be an old one.
+    Recovering,
+    /// It answers heartbeats, but the probe has timed out.
+    Unknown,
+    /// It does not answer. Its log may be intact.
+    Unreachable,
+    /// The node at its address has another directory, so its log counts as lost.
+    Emptied,
+}
+
+impl MemberCondition {
+    /// Returns the condition of a member that answers with a verified log.
+    pub fn from_intact_log(is_stalled: bool, missing_entry_count: u64, is_full: bool) -> Self {
+        match missing_entry_count {
+            _ if is_stalled => Self::Stalled,
+            MAX_MISSING_ENTRY_COUNT.. => Self::Lagging,
+            _ if is_full => Self::Full,
+            _ => Self::Usable,
+        }
+    }
+
+    /// Returns whether the member has answered, and has every entry that it has acknowledged.
+    pub fn has_verified_log(self) -> bool {
+        matches!(self, Self::Usable | Self::Full | Self::Lagging | Self::Stalled)
+    }
+
+    /// Returns whether the member counts for a majority. A full one does, so that it can be replaced by a larger one.
+    pub fn can_commit(self) -> bool {
+        matches!(self, Self::Usable | Self::Full)
+    }
 }
 
 /// Adds a member, removes one, or replaces one by another in a single step. Returns the resulting members.
@@ -125,7 +185,7 @@ pub enum MemberChangeError {
     #[error("another member is named {name}. Start the new node with a different name and retry")]
     DuplicateName { name: String },
     #[error(
-        "only {reachable_count} of the remaining {voter_count} members would be reachable, which is not a majority. \
+        "only {reachable_count} of the remaining {voter_count} members would be reachable and current, which is not a majority. \
          Start or add a member and retry"
     )]
     NoMajority { reachable_count: u32, voter_count: u32 },

@@ -8,7 +8,7 @@ use epochfs_runtime::record_coverage;
 use epochfs_transport::Endpoint;
 use futures::future::join_all;
 use openraft::async_runtime::WatchReceiver;
-use openraft::{Instant, ServerState};
+use openraft::{Instant, LogIdOptionExt, ServerState};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
@@ -142,6 +142,11 @@ impl Member {
         let reply_time = self.read_metrics(|metrics| *metrics.heartbeat.as_ref()?.get(&member_id)?);
         member_id == self.log.member_id
             || reply_time.is_some_and(|time| time.elapsed() < self.options.get_silence_timeout())
+    }
+
+    /// Returns the number of entries that the member `member_id` has acknowledged to this leader.
+    pub fn get_matched_entry_count(&self, member_id: MemberId) -> u64 {
+        self.read_metrics(|metrics| *metrics.replication.as_ref()?.get(&member_id)?).next_index()
     }
 
     /// Returns whether a majority has answered this leader recently. A sole voter sends no heartbeats.

@@ -270,7 +270,7 @@ impl<S: StateMachine> RaftNode<S> {
 
     /// Adds the member's metrics to `registry`.
     pub fn register_metrics(&self, registry: &mut Registry) {
-        registry.register_collector(Box::new(MemberCollector(Arc::downgrade(&self.member))));
+        registry.register_collector(Box::new(MemberCollector(Arc::downgrade(&self.parts))));
     }
 }
 
@@ -346,7 +346,7 @@ async fn run_member(parts: Arc<Parts>) {
     wait_for_recorded_address(member).await;
     let mut recovery_driver = RecoveryDriver::new(member);
     recovery_driver.finish_survey().await;
-    futures::join!(announce_incarnation(member), async {
+    futures::join!(announce_incarnation(member), parts.prober.probe_periodically(), async {
         recovery_driver.catch_up().await;
         // Without a witness, the whole service can be on old disks. It then calls `RaftNode::confirm_directory`.
         if member.options.witness.is_some() {

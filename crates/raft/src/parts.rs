@@ -17,6 +17,7 @@ use crate::log::incarnations::Incarnations;
 use crate::member::Member;
 use crate::membership::bootstrap::Bootstrap;
 use crate::membership::editor::MembershipEditor;
+use crate::membership::probe::MemberProber;
 use crate::peer::messages::{
     Addressed, AppendReply, Describe, FenceMembers, PeerError, PeerResult, ReportFull, RequestVote,
 };
@@ -26,23 +27,27 @@ use crate::recovery::fence::{handle_fence, run_unless_fenced};
 use crate::space::monitor::SpaceMonitor;
 use crate::types::{TypeConfig, Vote};
 
-/// Each part owns its state, and refers only to `member`.
+/// Each part owns its state, and has no reference to a part that refers to it.
 pub(crate) struct Parts {
     pub member: Arc<Member>,
     pub bootstrap: Bootstrap,
     pub membership_editor: MembershipEditor,
     snapshot_receiver: SnapshotReceiver,
-    pub space_monitor: SpaceMonitor,
+    pub prober: Arc<MemberProber>,
+    pub space_monitor: Arc<SpaceMonitor>,
     pub witness_recorder: WitnessRecorder,
 }
 
 impl Parts {
     pub fn new(member: Arc<Member>) -> Self {
+        let space_monitor = Arc::new(SpaceMonitor::new(member.clone()));
+        let prober = Arc::new(MemberProber::new(member.clone(), space_monitor.clone()));
         Self {
             bootstrap: Bootstrap::new(member.clone()),
-            membership_editor: MembershipEditor::new(member.clone()),
+            membership_editor: MembershipEditor::new(member.clone(), prober.clone()),
             snapshot_receiver: SnapshotReceiver::new(member.clone()),
-            space_monitor: SpaceMonitor::new(member.clone()),
+            prober,
+            space_monitor,
             witness_recorder: WitnessRecorder::new(member.clone()),
             member,
         }

@@ -167,26 +167,7 @@ impl StatusView {
 
     /// Adds the members of one service.
     fn add_members(&mut self, members: Vec<MemberView>) {
-        let unreachable_members: Vec<_> = members.iter().filter(|member| !member.is_reachable).collect();
-        if let Some(service) = unreachable_members.first().map(|member| member.service) {
-            let server_names: Vec<_> = unreachable_members.iter().map(|member| member.name.clone()).collect();
-            let message = format!(
-                "The {service} service's leader cannot reach {}; {} of its {} members are left.",
-                server_names.join(", "),
-                members.len() - server_names.len(),
-                members.len()
-            );
-            let remedy = format!("Restart each, or run `epochfs member add {service} HOST:PORT --replace NAME`.");
-            self.add_diagnosis(Diagnosis { kind: DiagnosisKind::MemberDown, server_names, message, remedy });
-        }
-        for MemberView { service, name, .. } in members.iter().filter(|member| member.is_stalled) {
-            let message =
-                format!("A write to the disk of {name}, a member of the {service} service, does not complete.");
-            let remedy = format!("Repair its disk, or run `epochfs member add {service} HOST:PORT --replace {name}`.");
-            let (kind, server_names) = (DiagnosisKind::MemberDown, vec![name.clone()]);
-            self.add_diagnosis(Diagnosis { kind, server_names, message, remedy });
-        }
-        crate::members::diagnose_lagging_members(&members).for_each(|diagnosis| self.add_diagnosis(diagnosis));
+        crate::members::diagnose_members(&members).into_iter().for_each(|diagnosis| self.add_diagnosis(diagnosis));
         self.members.extend(members);
     }
 }

@@ -3,7 +3,7 @@
 use anyhow::Result;
 use epochfs_admin::{AcceptedLoss, MemberView, Service};
 use epochfs_config::Address;
-use epochfs_protocol::raft::ChangeMembers;
+use epochfs_protocol::raft::{ChangeMembers, MemberCondition};
 
 use crate::arguments::GlobalArguments;
 use crate::output::{format_table, print_message};
@@ -99,11 +99,15 @@ impl MemberCommand {
 
 fn format_members(members: &[MemberView]) -> String {
     let rows = members.iter().map(|member| {
-        let state = match member.missing_entry_count {
-            _ if !member.is_reachable => "unreachable".to_owned(),
-            _ if member.is_stalled => "disk hangs".to_owned(),
-            0 => "current".to_owned(),
-            count => format!("{count} entries behind"),
+        let state = match (member.condition, member.missing_entry_count) {
+            (MemberCondition::Usable, 0) => "current".to_owned(),
+            (MemberCondition::Usable | MemberCondition::Lagging, count) => format!("{count} entries behind"),
+            (MemberCondition::Full, _) => "disk full".to_owned(),
+            (MemberCondition::Stalled, _) => "disk hangs".to_owned(),
+            (MemberCondition::Recovering, _) => "recovering".to_owned(),
+            (MemberCondition::Unknown, _) => "unknown".to_owned(),
+            (MemberCondition::Unreachable, _) => "unreachable".to_owned(),
+            (MemberCondition::Emptied, _) => "emptied".to_owned(),
         };
         [member.service.to_string(), member.name.clone(), member.role.to_owned(), state, member.address.clone()]
     });

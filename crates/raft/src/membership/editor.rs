@@ -4,16 +4,14 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use epochfs_protocol::LeaderResponse;
-use epochfs_protocol::raft::{ChangeMembers, MemberChangeError, MemberRole, MemberStatus};
+use epochfs_protocol::raft::{ChangeMembers, MemberChangeError, MemberStatus};
 use epochfs_runtime::record_coverage;
-use epochfs_transport::TransportError;
-use futures::future::join_all;
 use openraft::{ChangeMembers as Edit, LogIdOptionExt};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::member::Member;
-use crate::peer::messages::{Describe, Description};
-use crate::peer::network::HEARTBEAT_CHANNEL;
+use crate::membership::probe::MemberProber;
+use crate::peer::messages::Description;
 use crate::types::{MemberId, MemberInfo};
 
 /// `None` means that this member is no longer the leader.
@@ -21,24 +19,32 @@ type ChangeResult<T> = Option<Result<T, MemberChangeError>>;
 
 pub(crate) struct MembershipEditor {
     member: Arc<Member>,
+    prober: Arc<MemberProber>,
     /// Held during a change of the members.
     change_lock: tokio::sync::Mutex<()>,
 }
 
 impl MembershipEditor {
-    pub fn new(member: Arc<Member>) -> Self {
-        Self { member, change_lock: Default::default() }
+    pub fn new(member: Arc<Member>, prober: Arc<MemberProber>) -> Self {
+        Self { member, prober, change_lock: Default::default() }
     }
 
     pub async fn handle_list(&self) -> LeaderResponse<Vec<MemberStatus>> {
-        self.member.run_as_leader(self.member.get_leader_term()?, async { Some(self.probe_members().await) }).await
+        self.member.run_as_leader(self.member.get_leader_term()?, async { Some(self.list_members().await) }).await
     }
 
     pub async fn handle_change(
         &self,
         request: ChangeMembers,
     ) -> LeaderResponse<Result<Vec<MemberStatus>, MemberChangeError>> {
-        Ok(self.change_members_if(&request, || true).await?.map(|()| self.list_members()))
+        Ok(match self.change_members_if(&request, || true).await? {
+            Ok(()) => Ok(self.list_members().await),
+            Err(error) => Err(error),
+        })
+    }
+
+    async fn list_members(&self) -> Vec<MemberStatus> {
+        self.prober.probe_members().await.into_iter().map(|(_, status)| status).collect()
     }
 
     /// As the leader, finishes interrupted changes, and swaps in nodes that have restarted with an empty directory.
@@ -66,47 +72,6 @@ impl MembershipEditor {
                 }
             }
         }
-    }
-
-    /// Returns the number of entries that the member `member_id` is known to have.
-    fn get_entry_count(&self, member_id: MemberId) -> u64 {
-        self.member.read_metrics(|metrics| *metrics.replication.as_ref()?.get(&member_id)?).next_index()
-    }
-
-    fn list_members(&self) -> Vec<MemberStatus> {
-        let membership = self.member.get_membership();
-        // The followers commit entries that the leader's own disk has not stored.
-        let entry_count = membership.nodes().map(|(id, _)| self.get_entry_count(*id)).max().unwrap_or(0);
-        let get_status = |(&member_id, member): (&MemberId, &MemberInfo)| MemberStatus {
-            name: member.name.clone(),
-            address: member.address.clone(),
-            role: match membership.voter_ids().any(|voter| voter == member_id) {
-                true if member_id == self.member.log.member_id => MemberRole::Leader,
-                true => MemberRole::Follower,
-                false => MemberRole::Learner,
-            },
-            is_reachable: self.member.is_reachable(member_id),
-            missing_entry_count: entry_count.saturating_sub(self.get_entry_count(member_id)),
-            is_stalled: member_id == self.member.log.member_id && self.member.log.is_stalled(),
-        };
-        let mut members: Vec<_> = membership.nodes().map(get_status).collect();
-        members.sort_by(|first, second| first.name.cmp(&second.name));
-        members
-    }
-
-    /// Like [`Self::list_members`], but a member that has just stopped does not count as reachable.
-    async fn probe_members(&self) -> Vec<MemberStatus> {
-        let probes = self.list_members().into_iter().map(async |mut status| {
-            if status.is_reachable && status.role != MemberRole::Leader {
-                let channel = self.member.endpoint.get_channel(&status.address, HEARTBEAT_CHANNEL);
-                // A member that is only slow stays reachable for the silence timeout.
-                let result = channel.call(&Describe, self.member.options.heartbeat_interval).await;
-                status.is_reachable = matches!(result, Ok(_) | Err(TransportError::TimedOut));
-                status.is_stalled = result.is_ok_and(|description| description.is_stalled);
-            }
-            status
-        });
-        join_all(probes).await
     }
 
     /// Applies `request` if `is_needed` returns `true` after the earlier changes have ended.
@@ -148,10 +113,8 @@ impl MembershipEditor {
             voters.insert(member_id);
         }
         if voters != membership.voter_ids().collect() {
-            let reachable_count = voters.iter().filter(|&&voter| self.member.is_reachable(voter)).count() as u32;
-            let voter_count = voters.len() as u32;
-            if reachable_count <= voter_count / 2 {
-                return Some(Err(MemberChangeError::NoMajority { reachable_count, voter_count }));
+            if let Err(error) = self.check_majority(&voters).await {
+                return Some(Err(error));
             }
             self.member.raft.change_membership(Edit::ReplaceAllVoters(voters), false).await.ok()?;
             record_coverage("raft: voters changed");
@@ -161,6 +124,22 @@ impl MembershipEditor {
             self.member.raft.change_membership(Edit::RemoveNodes(removed_ids), false).await.ok()?;
         }
         Some(Ok(()))
+    }
+
+    /// Succeeds if a majority of `voters` can commit. A member that has just started gets a silence timeout for that.
+    async fn check_majority(&self, voters: &BTreeSet<MemberId>) -> Result<(), MemberChangeError> {
+        let deadline = Instant::now() + self.member.options.get_silence_timeout();
+        loop {
+            let mut members = self.prober.probe_members().await;
+            members.retain(|(member_id, status)| voters.contains(member_id) && status.get_condition().can_commit());
+            let (reachable_count, voter_count) = (members.len() as u32, voters.len() as u32);
+            if reachable_count > voter_count / 2 {
+                return Ok(());
+            } else if Instant::now() >= deadline {
+                return Err(MemberChangeError::NoMajority { reachable_count, voter_count });
+            }
+            sleep(self.member.options.heartbeat_interval).await;
+        }
     }
 
     /// Adds the node at `address` unless it is a member, and returns its ID when it has the current entries.
@@ -183,8 +162,8 @@ impl MembershipEditor {
             self.member.raft.add_learner(member_id, member, false).await.ok()?;
         }
         let required_entry_count = self.member.log.get_position().1.next_index();
-        let start_time = tokio::time::Instant::now();
-        while self.get_entry_count(member_id) < required_entry_count {
+        let start_time = Instant::now();
+        while self.member.get_matched_entry_count(member_id) < required_entry_count {
             if start_time.elapsed() > self.member.options.get_silence_timeout() * 5
                 && !self.member.is_reachable(member_id)
             {

@@ -2,3 +2,4 @@
 
 pub(crate) mod bootstrap;
 pub(crate) mod editor;
+pub(crate) mod probe;

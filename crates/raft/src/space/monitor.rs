@@ -186,6 +186,15 @@ impl SpaceMonitor {
         }
     }
 
+    /// Returns whether the member `member_id` is known to be full.
+    pub fn is_member_full(&self, member_id: MemberId) -> bool {
+        if member_id == self.member.log.member_id {
+            return self.get_missing_bytes().is_some();
+        }
+        let timeout = self.member.options.get_silence_timeout();
+        self.report_times.lock().get(&member_id).is_some_and(|time| time.elapsed() < timeout)
+    }
+
     /// See [`crate::RaftNode::is_full`].
     pub fn is_service_full(&self) -> bool {
         let is_member_full = self.missing_bytes.borrow().is_some();

@@ -1,6 +1,7 @@
 //! Tests the Raft crate under faults.
 
 mod catch_up;
+mod conditions;
 mod restarts;
 mod service;
 
