@@ -95,8 +95,7 @@ same messages as in a run without the drop, in which it must apply the request.
 **Cost.** A drop during such a request blocks for a round trip. On a runtime with one thread, or if the service does not answer, it
 blocks for up to 0.5 s. That limit doubles each time that the leader has received the request too late.
 
-**Still open.** A dropped write, hole punch or truncation of a shared file can take effect on the storage servers after another client's later write.
-The expected failure is `cancelled_shared_write_keeps_a_later_write_of_another_client`.
+Writes, hole punches and truncations of a shared file have [their own fix](dropped-write-overwrites-later-one.md). These were the options at the time:
 
 | Option | Why it fails |
 |---|---|

@@ -256,7 +256,7 @@ thread. I did not measure that.
 
 The bytes can still be lost if the mount cannot inspect the call, or if it is an `O_DIRECT` read of another file system.
 That read sends the mount no request, and no interface shows which pages are pinned. Keeping unchanged pages would avoid it, but needs
-the saved ranges in each invalidation, or a comparison of every cached page. Neither was built.
+the saved ranges in each invalidation, or a comparison of every cached page. [A later attempt](direct-read-into-mapping.md) found no fix.
 
 ## A truncation kept its own kernel's pages if another mount extended the file meanwhile
 

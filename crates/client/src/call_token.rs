@@ -7,6 +7,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use epochfs_data_client::AttemptCheck;
 use epochfs_protocol::metadata::InodeId;
 use epochfs_runtime::{block_thread_while, get_boot_time};
 use futures::FutureExt;
@@ -39,11 +40,19 @@ struct State {
     preventing_count: usize,
     /// The `CLOCK_BOOTTIME` until which the metadata service can accept a request of the call.
     deadline: Duration,
+    /// The same for a storage server and a write of the call, which has a [`ChangeGuard`] until its acknowledgement.
+    write_deadline: Duration,
+    /// Whether the drop of a future withdraws the call. Nothing then waits until it is settled.
+    is_droppable: bool,
 }
 
 impl State {
     fn must_stop(&self) -> bool {
         self.is_withdrawn && self.preventing_count == 0
+    }
+
+    fn has_valid_request(&self, now: Duration) -> bool {
+        self.deadline > now || (self.guard_count > 0 && self.write_deadline > now)
     }
 
     fn is_settled(&self, now: Duration) -> bool {
@@ -169,6 +178,28 @@ pub(crate) fn begin_request(deadline: Duration) -> Result<(), Error> {
     Ok(())
 }
 
+/// Returns whether the drop of a future withdraws the current call, whose caller then continues without its result.
+pub(crate) fn is_call_droppable() -> bool {
+    find_current_token().is_some_and(|token| token.0.state.lock().is_droppable)
+}
+
+/// Returns whether the caller has its own [`CallToken`], as a mount has.
+pub(crate) fn has_call_token() -> bool {
+    find_current_token().is_some()
+}
+
+/// Returns the function that records the deadlines of a write of the current call, until that is withdrawn.
+pub(crate) fn build_attempt_check() -> Option<AttemptCheck> {
+    let token = find_current_token()?;
+    Some(Box::new(move |deadline| {
+        let mut state = token.0.state.lock();
+        if !state.is_withdrawn {
+            state.write_deadline = state.write_deadline.max(deadline);
+        }
+        !state.is_withdrawn
+    }))
+}
+
 /// Records that the current call's request has its result.
 pub(crate) fn end_request() {
     if let Some(token) = find_current_token() {
@@ -204,7 +235,7 @@ pub(crate) struct CancelledCalls {
 
 /// Withdraws and records a call when it is dropped, unless `token` was taken.
 ///
-/// The drop blocks while the metadata service can accept a request of the call. No message can recall that request.
+/// The drop blocks while the metadata service or a storage server can accept a request of the call. No message can recall that request.
 struct CancellationGuard<'a> {
     calls: &'a CancelledCalls,
     inode_id: Option<InodeId>,
@@ -216,7 +247,7 @@ impl Drop for CancellationGuard<'_> {
         if let Some(token) = self.token.take() {
             token.withdraw_call();
             self.calls.calls.lock().push((self.inode_id, token.clone()));
-            block_thread_while(|| token.0.state.lock().deadline > get_boot_time());
+            block_thread_while(|| token.0.state.lock().has_valid_request(get_boot_time()));
         }
     }
 }
@@ -232,6 +263,25 @@ impl CancelledCalls {
         };
         for token in tokens {
             token.wait_until_settled().await;
+        }
+    }
+
+    /// Runs `query` again if the file of its result had a cancelled change, after that is settled.
+    pub async fn run_query<T, F: Future<Output = Result<T, Error>>>(
+        &self,
+        query: impl Fn() -> F,
+        get_inode: impl Fn(&T) -> InodeId,
+    ) -> Result<T, Error> {
+        loop {
+            let is_unsettled = |token: &CallToken| !token.0.state.lock().is_settled(get_boot_time());
+            let inode_ids =
+                Vec::from_iter(self.calls.lock().iter().filter(|call| is_unsettled(&call.1)).map(|call| call.0));
+            let result = query().await?;
+            let inode_id = Some(get_inode(&result));
+            if !inode_ids.contains(&inode_id) {
+                return Ok(result);
+            }
+            self.wait_for_calls(inode_id).await;
         }
     }
 
@@ -255,6 +305,7 @@ impl CancelledCalls {
             Some(token) => (token, None),
             None => {
                 let token = CallToken::default();
+                token.0.state.lock().is_droppable = true;
                 (token.clone(), Some(token))
             }
         };

@@ -49,7 +49,11 @@ impl From<MetadataError> for Error {
 
 impl From<DataError> for Error {
     fn from(error: DataError) -> Self {
-        if error == DataError::Evicted { Self::SessionEnded } else { Self::Data(error) }
+        match error {
+            DataError::Evicted => Self::SessionEnded,
+            DataError::Withdrawn => Self::Interrupted,
+            error => Self::Data(error),
+        }
     }
 }
 

@@ -33,13 +33,22 @@ pub struct LeaseGuard {
     /// Its value says whether the guard is recalled. The recall ends when all receivers are dropped.
     recall: watch::Receiver<bool>,
     lock: Option<Arc<GuardedLock>>,
+    _token: Arc<()>,
     pub(crate) watch: Option<Arc<Watch>>,
     pub(crate) writable_pages: Option<Arc<WritablePages>>,
 }
 
 impl LeaseGuard {
     pub(crate) fn new(lease: Lease, session: Arc<Session>, recall: watch::Receiver<bool>) -> Self {
-        Self { lease, session, recall, lock: None, watch: None, writable_pages: None }
+        Self {
+            lease,
+            _token: session.resources.guard_token.clone(),
+            session,
+            recall,
+            lock: None,
+            watch: None,
+            writable_pages: None,
+        }
     }
 
     pub(crate) fn add_lock(self, lock: GuardedLock) -> Self {

@@ -40,7 +40,8 @@ impl Client {
     /// Returns the attributes of `path`, following symbolic links.
     pub async fn resolve_path(&self, path: &str) -> Result<Attributes, Error> {
         let names = split_followed_path(path.as_bytes())?;
-        repeat_while_stale(|| self.resolve_names(InodeId::ROOT, names.clone())).await
+        let query = || repeat_while_stale(|| self.resolve_names(InodeId::ROOT, names.clone()));
+        self.get_resources().cancelled_calls.run_query(query, |attributes| attributes.inode_id).await
     }
 
     /// Opens the regular file at `path`. A new file gets the mode 0644.

@@ -27,6 +27,8 @@ pub(crate) struct Resources {
     _routing_source_task: Task,
     pub storage: StorageClient,
     pub cancelled_calls: CancelledCalls,
+    /// Each [`crate::LeaseGuard`] has a clone.
+    pub guard_token: Arc<()>,
     pub write_budget: WriteBudget,
     pub read_cache: ReadCache,
     /// Number of sessions that are being ended, and can have copies of this client's locks.
@@ -47,6 +49,7 @@ impl Resources {
             metadata,
             storage,
             cancelled_calls: CancelledCalls::default(),
+            guard_token: Arc::default(),
             write_budget: WriteBudget::new(options.write_buffer_bytes),
             read_cache: ReadCache::new(options.read_cache_bytes),
             job_loads: JobLoads::new(epochfs_runtime::get_boot_time()).into(),

@@ -25,6 +25,9 @@ pub enum DataError {
     /// A conditional write had no effect, because it would have replaced data.
     #[error("another write has stored the bytes {:?}", .0.range)]
     Occupied(Occupation),
+    /// The write was withdrawn, and had no effect.
+    #[error("the write was withdrawn")]
+    Withdrawn,
     /// No server returned data that matches its checksums.
     #[error("no reachable server has a valid copy of the data")]
     Unreadable,

@@ -34,4 +34,4 @@ pub use read::{
 };
 pub use statistics::Statistics;
 pub use truncation::Truncation;
-pub use write::{RangeLock, WriteData, WriteEvent, WriteTarget, Writer};
+pub use write::{AttemptCheck, RangeLock, WriteData, WriteEvent, WriteTarget, Writer};

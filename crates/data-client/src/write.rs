@@ -2,6 +2,7 @@
 
 mod coded;
 mod data;
+mod deadlines;
 mod holder_choice;
 mod ordering;
 mod put;
@@ -26,6 +27,8 @@ use tokio::sync::{oneshot, watch};
 
 use self::coded::{CodedWrite, CodingError};
 pub use self::data::WriteData;
+pub use self::deadlines::AttemptCheck;
+use self::deadlines::{ServerClocks, Withdrawal};
 use self::ordering::{Footprint, WriteOrder};
 pub use self::range_lock::RangeLock;
 use self::retry::{Retry, RetryState};
@@ -96,6 +99,7 @@ struct Shared {
     is_evicted: watch::Sender<bool>,
     /// Counts the calls of [`Writer::discard_pending_acknowledgements`]. It is read-locked during an acknowledgement.
     discard_count: RwLock<u64>,
+    clocks: ServerClocks,
 }
 
 impl Writer {
@@ -114,12 +118,25 @@ impl Writer {
                 order,
                 is_evicted,
                 discard_count,
+                clocks: ServerClocks::default(),
             }),
         }
     }
 
     /// Starts a write that is not empty, and reports its progress to `observer`. The caller bounds the unsaved bytes.
     pub fn start_write(&self, target: WriteTarget, data: WriteData, observer: impl FnMut(WriteEvent) + Send + 'static) {
+        self.start_withdrawable_write(target, data, None, observer);
+    }
+
+    /// Like [`Self::start_write`]. With `check_attempt`, which needs feature version 5, each attempt of a shared write has
+    /// a deadline. A withdrawn write fails with [`DataError::Withdrawn`], unless an earlier attempt has taken effect.
+    pub fn start_withdrawable_write(
+        &self,
+        target: WriteTarget,
+        data: WriteData,
+        check_attempt: Option<AttemptCheck>,
+        observer: impl FnMut(WriteEvent) + Send + 'static,
+    ) {
         let offset = data.get_span().start;
         let group = target.layout.get_group(offset, self.shared.group_count);
         let footprint = Footprint { data_id: target.layout.data_id, group, ranges: data.get_ranges().to_vec() };
@@ -131,8 +148,16 @@ impl Writer {
             let (content, chunks) = data.encode_content();
             let write = PendingWrite { request_id, target, group, offset, content, chunks };
             let (shared, retry_state) = (&*writer.shared, write.create_retry_state());
-            let mut task =
-                WriteTask { shared, write, coded_write: None, retry_state, observer, is_acknowledged: false };
+            let withdrawal = check_attempt.filter(|_| target.shared_write_time.is_some()).map(Withdrawal::new);
+            let mut task = WriteTask {
+                shared,
+                write,
+                coded_write: None,
+                retry_state,
+                withdrawal,
+                observer,
+                is_acknowledged: false,
+            };
             let result = tokio::select! {
                 biased;
                 () = writer.wait_evicted() => Err(DataError::Evicted),
@@ -246,6 +271,8 @@ struct WriteTask<'a, O> {
     /// `None` if the next attempt is replicated.
     coded_write: Option<Box<CodedWrite>>,
     retry_state: RetryState,
+    /// `None` if the attempts need no deadline.
+    withdrawal: Option<Withdrawal>,
     observer: O,
     is_acknowledged: bool,
 }
@@ -285,6 +312,11 @@ impl<O: FnMut(WriteEvent)> WriteTask<'_, O> {
                         (&failure, &mut self.coded_write)
                     {
                         coded_write.expire_receipts();
+                    }
+                    if let (Failure::Refused(Refusal::Expired(time)), Some(withdrawal)) = (&failure, &self.withdrawal)
+                        && withdrawal.record_expiry(&self.shared.clocks, route.members[0], *time)
+                    {
+                        return Err(DataError::Withdrawn);
                     }
                     if self.retry_state.apply_failure(&failure)? == Retry::AfterBackoff {
                         client.wait_before_retry(attempt_epoch, &mut backoff).await;
@@ -403,6 +435,10 @@ impl<O: FnMut(WriteEvent)> WriteTask<'_, O> {
         let server_id = route.members[0];
         let window = client.acquire_window((server_id, ChannelKind::Write), payload.len() as u64).await;
         let (shared, group) = (self.shared, self.write.group);
+        let deadline = match &mut self.withdrawal {
+            Some(withdrawal) => Some(withdrawal.choose_deadline(&shared.clocks, server_id).await),
+            None => None,
+        };
         let build_request = |destination: Destination<'_>| {
             // The epoch may have risen during the wait for the window. The map must still name this primary.
             if get_route(destination.map, group) != Some(route) {
@@ -422,6 +458,7 @@ impl<O: FnMut(WriteEvent)> WriteTask<'_, O> {
                 preserved_size,
                 ignores_range_locks,
                 append_token,
+                deadline,
             })
         };
         let discard_count = *shared.discard_count.read();
@@ -431,6 +468,9 @@ impl<O: FnMut(WriteEvent)> WriteTask<'_, O> {
         match shared.discard_count.read() {
             current_count if *current_count == discard_count => self.record_acknowledgement(),
             _ => return Err(Failure::Refused(Refusal::Unavailable)),
+        }
+        if self.withdrawal.take().is_some() {
+            shared.clocks.record_acknowledgement(server_id);
         }
         while stage != WriteStage::Saved {
             stage = client.receive_reply(&mut call, REPLY_TIMEOUT).await?.response;

@@ -26,7 +26,7 @@ impl Layout {
     pub fn get_stripe_range(&self, offset: u64) -> Range<u64> {
         let stripe_size_bytes = u64::from(self.stripe_size_bytes);
         let start = offset - offset % stripe_size_bytes;
-        start..start + stripe_size_bytes
+        start..start.saturating_add(stripe_size_bytes)
     }
 }
 

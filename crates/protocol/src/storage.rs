@@ -106,6 +106,18 @@ pub enum Refusal {
     /// The condition of [`Write::preserved_size`] does not hold. No attempt of the write has or will have an effect.
     #[error("another write has stored the bytes {:?}", .0.range)]
     Occupied(Occupation),
+    /// The [`Write::deadline`] has passed. This attempt had no effect, and the group has no earlier one.
+    #[error("the write's deadline has passed")]
+    Expired(ServerTime),
+}
+
+/// A time of one storage server's process.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ServerTime {
+    /// Differs for each process, and is never 0.
+    pub clock_id: u64,
+    /// Its `CLOCK_BOOTTIME`.
+    pub boot_time: Duration,
 }
 
 /// The data that a conditional write would have replaced.
@@ -160,6 +172,9 @@ pub struct Write {
     /// For the start of an append: the group's token, as the sender knew it before its size query. If it knew none, its
     /// epoch at that time with the sequence 0.
     pub append_token: Option<AppendToken>,
+    /// The primary orders the write only before this time of its own clock.
+    #[serde(with = "epochfs_types::since_v5")]
+    pub deadline: Option<ServerTime>,
 }
 
 /// Time from the grant of a [`LockRange`] until the server ends it.

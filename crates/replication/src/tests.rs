@@ -103,6 +103,7 @@ impl TestGroup {
             preserved_size: None,
             ignores_range_locks: false,
             append_token: None,
+            deadline: None,
             content: WriteContent::Data(PayloadRanges::from_contiguous(request_id * 100, &[1; 100])),
         }
     }

@@ -165,7 +165,7 @@ impl Inode {
     ) -> Result<AppendOutcome, Error> {
         // An append is written whole.
         let _change_guards = if pieces.len() > 1 { Some((begin_change()?, prevent_withdrawal())) } else { None };
-        let options = WriteOptions { preserved_size: Some(size), append_token: Some(token) };
+        let options = WriteOptions { preserved_size: Some(size), append_token: Some(token), has_deadline: false };
         loop {
             let result =
                 self.write_shared((contents, size), &mut pieces, size, chunks, Some(predecessors), options).await;
@@ -283,6 +283,10 @@ impl Inode {
 
     /// Locks `range` on its storage servers. It ends the `Range` leases, whose writes would not wait for it.
     pub async fn lock_stored_range(self: &Arc<Self>, range: Range<u64>) -> Result<RangeLock, Error> {
+        let stripe_end_offset = self.get_layout().get_stripe_range(range.start).end;
+        if range.is_empty() || range.end > stripe_end_offset.min(epochfs_types::MAX_FILE_SIZE_BYTES) {
+            return Err(Error::InvalidArgument(format!("range {range:?} is empty, or not within one stripe")));
+        }
         drop(self.lock_lease_shared(LeaseDemand::UnclaimedWrite).await?);
         self.session.observe_result(self.session.writer.lock_range(self.get_layout(), range).await)
     }

@@ -71,6 +71,10 @@ impl Inode {
         self.uses_session_lease() || *self.session.feature_version.lock() >= FeatureVersion::V4
     }
 
+    pub fn has_guards(&self) -> bool {
+        self.guards.receiver_count() > 0
+    }
+
     pub(super) fn uses_session_lease(&self) -> bool {
         self.state.lock().lease_queue.uses_session_lease()
     }

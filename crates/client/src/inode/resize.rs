@@ -12,7 +12,7 @@ use tokio::sync::RwLockWriteGuard;
 
 use super::Inode;
 use super::size_bounds::Durability;
-use super::write::{clip_pieces, remove_written_pieces};
+use super::write::{WriteOptions, clip_pieces, remove_written_pieces};
 use crate::Error;
 use crate::call_token::{begin_change, run_until_withdrawn};
 
@@ -22,7 +22,10 @@ const MAX_SHARED_RESIZE_COUNT: usize = 2;
 impl Inode {
     /// Sets the size. With `is_grow_only`, a larger size is kept. `known_error_count` is for [`Self::check_hole`].
     pub async fn resize(self: &Arc<Self>, size: u64, is_grow_only: bool, known_error_count: u64) -> Result<(), Error> {
+        // Only the exclusive lease keeps a committed truncation from cutting the writes that follow a drop.
+        let needs_lease_demands = !is_grow_only && self.must_order_dropped_call();
         if !self.uses_session_lease()
+            && !needs_lease_demands
             && self.resize_under_handle_leases(size, is_grow_only, known_error_count).boxed().await?
         {
             return Ok(());
@@ -195,9 +198,9 @@ impl Inode {
         // Another client can extend the last stripe before the request arrives.
         let stripe_end_offset = size.next_multiple_of(contents.layout.stripe_size_bytes.into());
         clip_pieces(pieces, if self.get_lease() == Lease::Exclusive { size } else { stripe_end_offset });
-        let start_piece = |piece: &Range<u64>| {
-            self.write_through(contents, WriteData::Zeros(piece.clone()), None, None, Default::default())
-        };
+        let options = WriteOptions { has_deadline: self.must_order_dropped_call(), ..Default::default() };
+        let start_piece =
+            |piece: &Range<u64>| self.write_through(contents, WriteData::Zeros(piece.clone()), None, None, options);
         let results = join_all(Vec::from_iter(pieces.iter().map(start_piece))).await;
         remove_written_pieces(pieces, results)
     }

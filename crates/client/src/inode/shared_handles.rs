@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 
 use super::Inode;
 use crate::Error;
+use crate::call_token::is_call_droppable;
 
 struct SharedHandle {
     handle_id: RequestId,
@@ -38,6 +39,8 @@ impl Inode {
     /// Returns a handle for a further file, which must pass it to [`Self::release_file`].
     pub fn share_handle(&self, is_writable: bool) -> Option<RequestId> {
         let (error_count, mut handles) = (self.get_error_count(), self.shared_handles.0.lock());
+        // A new handle can wait for the recall of a guard, whose holder may be the caller.
+        let is_writable = is_writable || (handles[0].is_none() && self.has_guards() && is_call_droppable());
         let handle = handles[usize::from(is_writable)].as_mut().filter(|handle| handle.error_count == error_count)?;
         record_coverage("handle: shared");
         handle.file_count += 1;

@@ -183,7 +183,70 @@ fn cancelled_change_keeps_a_later_change_of_another_client() {
     });
 }
 
-/// Until a sync has returned, a dropped write is concurrent with the calls of other clients.
+#[test]
+fn cancelled_shared_write_keeps_a_later_write_of_another_client() {
+    run_with_cluster(async |cluster| {
+        let [file, other_file] = &open_on_new_clients(cluster, 2).await[..] else { unreachable!() };
+        // The first round's request has no valid deadline, because the client does not know the server's clock yet.
+        for round in 0..6 {
+            let lock = other_file.lock_stored_range(0..5).await.unwrap();
+            let call = match round % 3 {
+                0 | 1 => file.write(0, "early".into()).boxed(),
+                _ => file.punch_hole(0, 5).boxed(),
+            };
+            tokio::time::timeout(Duration::from_millis(100), call).await.ok();
+            other_file.write(0, "later".into()).await.unwrap();
+            other_file.sync().await.unwrap();
+            drop(lock);
+            file.sync().await.unwrap();
+            assert_eq!(read_all(other_file).await, b"later", "round {round}");
+            file.write(0, "first".into()).await.unwrap();
+        }
+    });
+}
+
+#[test]
+fn attributes_include_a_cancelled_append() {
+    run_with_cluster(async |cluster| {
+        let (client, other_client) = (cluster.connect_client().await, cluster.connect_client().await);
+        let file = client.open_path("/file", OpenOptions::CREATE).await.unwrap();
+        let other_file = other_client.open_path("/file", OpenOptions::WRITE).await.unwrap();
+        let lock = other_file.lock_stored_range(0..5).await.unwrap();
+        tokio::time::timeout(Duration::from_millis(300), file.append("early".into())).await.ok();
+        let unlock = async {
+            tokio::time::sleep(Duration::from_millis(300)).await;
+            drop(lock);
+        };
+        let (by_id, by_path, ()) =
+            tokio::join!(client.get_attributes(file.get_inode()), client.resolve_path("/file"), unlock);
+        assert_eq!([by_id.unwrap().size, by_path.unwrap().size], [file.get_size().await.unwrap(); 2]);
+    });
+}
+
+#[test]
+fn cancelled_truncation_keeps_a_later_write_of_another_client() {
+    run_with_cluster(async |cluster| {
+        for round in 0..4 * ROUND_COUNT as u64 {
+            let files = open_on_new_clients(cluster, 2).await;
+            // An append ends the buffering without a demand for a lease.
+            files[0].append("first".into()).await.unwrap();
+            let mut call = files[0].set_size(1).boxed();
+            let start_time = std::time::Instant::now();
+            // A timer's resolution would miss the time between the commit and the truncation on the servers.
+            while start_time.elapsed() < Duration::from_micros(100 * round) && futures::poll!(&mut call).is_pending() {
+                tokio::task::yield_now().await;
+            }
+            drop(call);
+            files[1].write(0, "later".into()).await.unwrap();
+            files[0].sync().await.unwrap();
+            assert_eq!(read_all(&files[1]).await.get(..5), Some(&b"later"[..]), "round {round}");
+            for file in files {
+                file.close().await.unwrap();
+            }
+        }
+    });
+}
+
 #[test]
 fn cancelled_shared_write_precedes_a_write_after_the_next_sync() {
     run_with_cluster(async |cluster| {

@@ -40,6 +40,42 @@ fn holder_of_a_recalled_guard_can_still_change_the_file() {
 }
 
 #[test]
+fn holder_of_a_recalled_guard_can_open_the_file_again() {
+    run_with_cluster(async |cluster| {
+        let (client, other_client) = (cluster.connect_client().await, cluster.connect_client().await);
+        client.open_path("/file", OpenOptions::CREATE).await.unwrap().close().await.unwrap();
+        for (options, lease) in [(OpenOptions::READ, Lease::Read), (OpenOptions::WRITE, Lease::Exclusive)] {
+            let file = client.open_path("/file", options).await.unwrap();
+            let guard = file.demand_lease(lease).await.unwrap();
+            let mut write = Box::pin(async {
+                let other_file = other_client.open_path("/file", OpenOptions::WRITE).await?;
+                other_file.write(0, "new".into()).await?;
+                other_file.close().await
+            });
+            wait_for_recall(&guard, &mut write).await;
+            for options in [options, OpenOptions::READ] {
+                let second_file = timeout(Duration::from_secs(60), client.open_path("/file", options)).await;
+                second_file.expect("the open waits for the guard").unwrap().close().await.unwrap();
+            }
+            drop(guard);
+            write.await.unwrap();
+            file.close().await.unwrap();
+        }
+    });
+}
+
+#[test]
+fn invalid_ranges_are_refused() {
+    run_with_cluster(async |cluster| {
+        let files = open_on_new_clients(cluster, 1).await;
+        for (start, end) in [(5, 1), (u64::MAX - 1, u64::MAX)] {
+            assert_eq!(files[0].hold_range(start..end, true).await.unwrap_err().get_errno(), libc::EINVAL);
+            assert_eq!(files[0].lock_stored_range(start..end).await.err().unwrap().get_errno(), libc::EINVAL);
+        }
+    });
+}
+
+#[test]
 fn read_guards_suspend_a_writer_that_has_the_file_open() {
     run_with_cluster(async |cluster| {
         let files = open_on_new_clients(cluster, 3).await;

@@ -66,7 +66,7 @@ impl RetryState {
 
     pub fn apply_failure(&mut self, failure: &Failure) -> Result<Retry, DataError> {
         match (failure, self.knowledge) {
-            (Failure::Refused(Refusal::StaleEpoch { .. }), _) => {
+            (Failure::Refused(Refusal::StaleEpoch { .. } | Refusal::Expired(_)), _) => {
                 self.record_interruption();
                 return Ok(Retry::Immediately);
             }

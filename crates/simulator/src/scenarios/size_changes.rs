@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use epochfs_client::{Error, File, OpenOptions};
 use futures::future::join_all;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::FAULT_PERIOD;
 use super::lost_writes::{ClientFile, use_five_servers};
@@ -182,4 +182,46 @@ pub(super) async fn appends_beside_size_changes(injector: Arc<Injector>) {
     };
     let faults = [Fault::ChangeWeight, Fault::ChangeWeight, Fault::BrokenConnections];
     futures::join!(check_rounds, restart_servers, injector.inject_faults(&faults, FAULT_PERIOD));
+}
+
+/// A call whose future is dropped while its requests are delayed keeps a later write of another client.
+pub(super) async fn dropped_calls_before_later_writes(injector: Arc<Injector>) {
+    // The drop does not block in the simulator. No request of the few calls below is valid for this long.
+    const DROP_DURATION: Duration = Duration::from_secs(5);
+    let (cluster, world) = (&injector.cluster, &injector.cluster.world);
+    let (nodes, servers): ([_; 2], _) =
+        (world.take_items(cluster.list_nodes(&[NodeKind::Client])), cluster.list_nodes(&[NodeKind::Storage]));
+    for round_index in 0..2 {
+        let open_file = |node| ClientFile::open(node, format!("/dropped-{round_index}"), OpenOptions::CREATE);
+        let files = join_all(nodes.clone().map(open_file)).await;
+        let run_call = async |index: usize, call: Call| {
+            files[index].run_call(|file| call.run_on_file(file)).await.expect("no fault fails a call")
+        };
+        // The append ends the `Range` leases, and the write learns the primary's time.
+        run_call(0, Call::Append(1)).await;
+        run_call(0, Call::Write(0, 2)).await;
+        let dropped_call = world.draw_option([Call::Write(0, 3), Call::PunchHead, Call::SetSize(1)]);
+        let delay = world.draw_duration(20);
+        let drop_call = async {
+            files[0].run_call(|file| async move { timeout(delay, dropped_call.run_on_file(file)).await.ok() }).await;
+            sleep(DROP_DURATION).await;
+        };
+        // The later write can wait for the dropped call's lease.
+        let write_later = async {
+            sleep(DROP_DURATION + delay * 2).await;
+            run_call(1, Call::Write(0, 4)).await
+        };
+        let delay_requests = injector.block_messages(&nodes[..1], &servers, async {
+            drop_call.await;
+            sleep(Duration::from_secs(1)).await;
+        });
+        futures::join!(delay_requests, write_later);
+        files[0].run_call(|file| async move { file.sync().await }).await.expect("no write is lost");
+        let reply = run_call(1, Call::Read(WRITE_BYTES)).await;
+        assert_eq!(
+            reply,
+            Reply::Runs(vec![(4, WRITE_BYTES)]),
+            "the dropped {dropped_call:?} has replaced a later write"
+        );
+    }
 }

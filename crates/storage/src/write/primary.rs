@@ -5,9 +5,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use epochfs_protocol::peer::{HoldPurpose, Shortage};
-use epochfs_protocol::storage::{Occupation, Refusal, Truncate, Write, WriteContent, WriteStage};
+use epochfs_protocol::storage::{Occupation, Refusal, ServerTime, Truncate, Write, WriteContent, WriteStage};
 use epochfs_replication::{Assignment, Phase, Replica, SessionState};
-use epochfs_runtime::{Safeguard, get_wall_time, is_safeguard_enabled, record_coverage};
+use epochfs_runtime::{Safeguard, get_boot_time, get_random_u64, get_wall_time, is_safeguard_enabled, record_coverage};
 use epochfs_store::StoreError;
 use epochfs_transport::{Request, Responder};
 use epochfs_types::{
@@ -42,6 +42,8 @@ pub struct Writer {
     range_locks: Arc<RangeLocks>,
     replicated_share: ReplicatedShare,
     retained_payloads: RetainedPayloads,
+    /// See [`ServerTime::clock_id`].
+    clock_id: u64,
 }
 
 impl Writer {
@@ -63,6 +65,7 @@ impl Writer {
             range_locks: range_locks.clone(),
             replicated_share: ReplicatedShare::new(put_window.clone()),
             retained_payloads: RetainedPayloads::new(budget_bytes),
+            clock_id: get_random_u64().max(1),
         })
     }
 
@@ -74,7 +77,7 @@ impl Writer {
             let (group, content) = self.validate_write(&write, &payload)?;
             let _client_write = self.node.pacer.start_client_write(payload.len() as u64);
             let result = self.admit_write(&write, group, content, is_high_priority).await;
-            if matches!(result, Err(Refusal::StaleEpoch { .. } | Refusal::Unavailable)) {
+            if matches!(result, Err(Refusal::StaleEpoch { .. } | Refusal::Unavailable | Refusal::Expired(_))) {
                 self.retained_payloads.retain_payload(&self.node, group, &write, &payload);
             }
             drop(payload);
@@ -186,6 +189,17 @@ impl Writer {
         if is_pulled { Ok(Some(phase)) } else { Err(Refusal::Unavailable) }
     }
 
+    /// The group must stay locked until `write` has its version, so that every write after the deadline gets a higher one.
+    fn check_deadline(&self, write: &Write) -> Result<(), Refusal> {
+        let Some(deadline) = write.deadline else { return Ok(()) };
+        let now = ServerTime { clock_id: self.clock_id, boot_time: get_boot_time() };
+        if deadline.clock_id == now.clock_id && now.boot_time < deadline.boot_time {
+            return Ok(());
+        }
+        record_coverage("write: expired");
+        Err(Refusal::Expired(now))
+    }
+
     /// Gives `write` its version, stores it, and starts sending it to the other members.
     fn order_write(
         &self,
@@ -208,6 +222,9 @@ impl Writer {
             _ => reservations.is_some(),
         };
         let assignment = assign_write(&locked, has_space)?;
+        if matches!(assignment, Assignment::New(_)) {
+            self.check_deadline(write)?;
+        }
         if write.preserved_size.is_some() && matches!(assignment, Assignment::New(_)) {
             let occupation = find_occupation(write, &locked, pulled_phase)?;
             let record = |session: &mut SessionState| session.record_occupation(write.request_id, occupation);

@@ -156,6 +156,7 @@ impl ScriptedWrite {
                 preserved_size: None,
                 ignores_range_locks: false,
                 append_token: None,
+                deadline: None,
                 offset: self.marker.offset,
                 content: WriteContent::Coded(Arc::new(self.descriptor.clone())),
             };
