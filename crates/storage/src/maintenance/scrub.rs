@@ -1,6 +1,7 @@
 //! Verifies this server's copies, in the background and on an operator's request.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -124,6 +125,19 @@ impl Scrubber {
         GroupDigest { summary: Some(summary), ..digest }
     }
 
+    /// Returns whether the payloads that the store now has for `range` of a file are valid.
+    async fn is_readable(&self, group: GroupIndex, data_id: DataId, range: Range<u64>) -> bool {
+        let pieces = self.node.groups.lock(group).extents.resolve_range(data_id, range);
+        for (range, stored) in pieces {
+            if matches!(stored.get_payload_location(), PayloadLocation::Local)
+                && self.node.groups.store.read_extent_once(&stored, range).await.is_err()
+            {
+                return false;
+            }
+        }
+        true
+    }
+
     /// Counts corrupt extents in `group_digest`. The result does not depend on how the store has split the extents.
     async fn verify_file(
         &self,
@@ -168,10 +182,14 @@ impl Scrubber {
             }
             match self.node.groups.store.read_extent_once(&stored, range.clone()).await {
                 Ok(data) => hasher.update(&data),
-                Err(error) => match self.repairer.repair_and_read(group, &stored, range, &error).await {
+                Err(error) => match self.repairer.repair_and_read(group, &stored, range.clone(), &error).await {
                     Ok(data) => {
                         hasher.update(&data);
-                        group_digest.repaired_extent_count += 1;
+                        // It returns the other servers' bytes also if the store has had no space for them.
+                        match self.is_readable(group, data_id, range).await {
+                            true => group_digest.repaired_extent_count += 1,
+                            false => group_digest.corrupt_extent_count += 1,
+                        }
                     }
                     Err(_) => group_digest.corrupt_extent_count += 1,
                 },
