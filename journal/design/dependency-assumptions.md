@@ -30,8 +30,8 @@ Each has a regression test. Two related changes have none, because their races w
 | Finding | State |
 |---|---|
 | On Linux 6.12, page writeback ends when the page is copied, so `munmap` does not wait for the mount. The test of visibility after `munmap` relies on a newer kernel | `docs/users/semantics.md` corrected |
-| The two copies of a small journal frame are 512 bytes apart, and so usually share a 4 KiB physical sector. Losing it loses both | Needs a new stored format. The other two servers have the data |
-| Only the last component of a new data directory is synced into its parent | Matters only if several levels were created just before a power loss |
+| The two copies of a small journal frame are 512 bytes apart, and so usually share a 4 KiB physical sector. Losing it loses both | Fixed later, by `e59122b5`: the second copy starts a new sector |
+| Only the last component of a new data directory is synced into its parent | Fixed later, by `66c5b8d2`: every parent is synced |
 
 ## Assumptions that held
 

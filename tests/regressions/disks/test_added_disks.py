@@ -174,3 +174,25 @@ def test_disk_that_the_previous_release_has_drained_is_not_formatted():
     wait_for_health()
     assert list_server_ids() == server_ids
     assert set(read_files(file_names)) == {"ok"}
+
+
+@pytest.mark.skipif(not OLD_BINARY, reason="EPOCHFS_PREVIOUS is not set")
+@pytest.mark.xfail(reason="known issue; the previous release has recorded the added disk nowhere else")
+def test_erased_disk_that_the_previous_release_has_drained_is_not_formatted():
+    start_cluster_on_small_disks(4, binary=OLD_BINARY)
+    server_ids = list_server_ids()
+    add_disk("storage-0", binary=OLD_BINARY)
+    if not IS_CONTROL:
+        drain_disk("storage-0", get_data_directory("storage-0"), binary=OLD_BINARY)
+    run_epochfs("local", "down", CLUSTER_DIRECTORY, binary=OLD_BINARY)
+    if not IS_CONTROL:
+        erase_directory(get_data_directory("storage-0"))
+
+    start_nodes([name for name in list_names("map", "metadata", "storage") if name != "storage-0"])
+    start_count, process = read_log("storage-0").count("storage server started"), serve_node("storage", "storage-0")
+
+    def has_started_or_exited():
+        return process.poll() is not None or read_log("storage-0").count("storage server started") > start_count
+
+    wait_until(has_started_or_exited, 90, "the start of storage-0")
+    assert list_server_ids() == server_ids

@@ -116,3 +116,30 @@ fn missing_payloads_of_a_full_store_can_be_stored_again_in_any_order() {
         assert_eq!(find_corrupt_extents(&store).await, []);
     });
 }
+
+/// Returns whether a file-level copy is detected. Releases before 0.4.0 have written no identity.
+fn is_copy_detected(has_identity: bool) -> bool {
+    let (sender, receiver) = std::sync::mpsc::channel();
+    run_simulation(0, async move {
+        let (disk, options) = (MemoryDisk::new("only", 16 * MIB), StoreOptions::default());
+        drop(open_store(std::slice::from_ref(&disk), &options).await.unwrap());
+        let copy = disk.copy_after_power_loss(0);
+        if !has_identity {
+            copy.remove_file("identity").unwrap();
+        }
+        copy.replace_file_identities();
+        sender.send(open_store(&[copy], &options).await.unwrap().is_copy()).unwrap();
+    });
+    receiver.recv().unwrap()
+}
+
+#[test]
+fn copy_is_detected() {
+    assert!(is_copy_detected(true));
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn copy_without_an_identity_is_detected() {
+    assert!(is_copy_detected(false), "known issue: nothing distinguishes the copy from the original");
+}
