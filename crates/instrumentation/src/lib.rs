@@ -25,6 +25,14 @@ pub enum Safeguard {
     ConversionRoom,
     /// While coded data reserves no copies, writes leave the space for the conversions of a drain.
     DrainReservation,
+    /// A store that an empty one has replaced reserves no copies, because its fragments are rebuilt.
+    RebuildWithoutCopies,
+    /// A server reserves the copies of its coded data only if they fit.
+    CopyReservationCheck,
+    /// The move of intact fragments waits for a spare that is down.
+    MoveWaitsForSpare,
+    /// A degraded extent is rebuilt although an operator has requested its conversion.
+    RebuildBeforeConversion,
     /// A write in flight moves each fragment whose holder drains or fails, and stays coded.
     HolderReplacement,
     /// A write without a spare moves the fragment of an unreachable holder to another failure domain, and stays coded.

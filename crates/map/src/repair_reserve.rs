@@ -8,15 +8,19 @@ use crate::{ClusterMap, Server, ServerState};
 
 /// The servers do not receive exactly equal parts of a repair.
 const IMBALANCE_PERMILLE: u64 = 20;
+/// The largest part of the pool that the reserve covers.
+const MAX_LOST_PERMILLE: u64 = 1000 * PARITY_COUNT as u64 / (MAX_WIDTH - PARITY_COUNT) as u64;
 
 /// The part of each server that only repairs may use, while coded data reserves no copies.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct RepairReserve {
     /// Thousandths of a server's usable space. The other servers' reserves hold the data of the two largest.
     pub permille: u64,
-    /// Whether each fragment has a spare after two losses. Otherwise the reserve applies only to a server that has got
-    /// more coded data than it can convert while the pool had more failure domains.
+    /// Whether each fragment has a spare after two losses, and the reserve holds their data. Otherwise it applies only
+    /// to a server that has got more coded data than it can convert, before the pool's servers changed.
     pub has_spare_domains: bool,
+    /// Whether the widest code has a failure domain for each fragment. Otherwise most failures need conversions.
+    pub has_full_width: bool,
 }
 
 impl RepairReserve {
@@ -27,13 +31,13 @@ impl RepairReserve {
 }
 
 impl ClusterMap {
-    /// Returns the reserve for `servers`, a version of the server table, or `None` if coded data must reserve its copies.
+    /// Returns the reserve for `servers`, a version of the server table, or `None` if no data has ever been coded.
     ///
     /// A server that is down counts, so that a restart changes no server's space.
     pub fn compute_repair_reserve(&self, servers: &BTreeMap<ServerId, Server>) -> Option<RepairReserve> {
         let active_servers = Vec::from_iter(servers.values().filter(|server| server.state == ServerState::Active));
         let domain_count = BTreeSet::from_iter(active_servers.iter().map(|server| &server.failure_domain)).len();
-        if self.feature_version < FeatureVersion::V4 || !self.coding.was_enabled || domain_count < MAX_WIDTH {
+        if self.feature_version < FeatureVersion::V4 || !self.coding.was_enabled {
             return None;
         }
         // Data follows the weights, and in a full pool the capacities.
@@ -45,10 +49,15 @@ impl ClusterMap {
         };
         let lost_permille = compute_lost_permille(|server| server.weight.into())
             .max(compute_lost_permille(|server| server.capacity_bytes));
-        // With so unequal servers, the code is narrow or off, and the reserve would cost more than it saves.
-        (lost_permille <= 1000 * PARITY_COUNT as u64 / (MAX_WIDTH - PARITY_COUNT) as u64).then_some(RepairReserve {
-            permille: lost_permille + IMBALANCE_PERMILLE,
-            has_spare_domains: domain_count >= MAX_WIDTH + PARITY_COUNT,
+        // With so unequal servers, the code is narrow or off, and the reserve would cost more than it saves. A server
+        // that cannot reserve its copies then keeps the reserve of equal servers, which an addition does not raise.
+        let is_affordable = lost_permille <= MAX_LOST_PERMILLE;
+        let equal_permille = (1000 * PARITY_COUNT as u64).div_ceil(active_servers.len().max(1) as u64);
+        Some(RepairReserve {
+            permille: if is_affordable { lost_permille } else { equal_permille.min(MAX_LOST_PERMILLE) }
+                + IMBALANCE_PERMILLE,
+            has_spare_domains: is_affordable && domain_count >= MAX_WIDTH + PARITY_COUNT,
+            has_full_width: domain_count >= MAX_WIDTH,
         })
     }
 }

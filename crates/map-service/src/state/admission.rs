@@ -75,7 +75,8 @@ impl MapState {
             }
             (Add | CancelDrain, _) => server.state = Active,
             (Drain, Standby) => server.state = Drained,
-            (Drain, Active) => server.state = Draining,
+            // The flag remains from an earlier loss if the store has returned.
+            (Drain, Active) => (server.state, server.was_active_at_loss) = (Draining, false),
             (Remove | RemoveLost | RemoveAwaited | RemoveLastCopies, Standby | Drained) => {
                 _ = servers.remove(&server_id)
             }
@@ -256,7 +257,13 @@ impl MapState {
             new_target.into_iter().filter(needs_copy).for_each(|id| *gains.entry(id).or_default() += 1);
         }
         let space = PoolSpace::new(previous, &[]);
-        let get_bytes = |group_count: u32| space.group_bytes.saturating_mul(group_count.into());
+        let copy_permille =
+            if space.has_unreserved_data() { space.estimate_drain_permille(&self.map.servers).min(1000) } else { 1000 };
+        let demand = CodedDemand { copy_permille, fragment_permille: 1000 - copy_permille };
+        let get_bytes = |server_id, group_count: u32| match group_count {
+            0 => 0,
+            _ => space.estimate_server_bytes(server_id, group_count.into(), demand).0,
+        };
         let (old_counts, new_counts) = (previous.count_targets(), self.count_targets());
         let forecasts = previous.iter_servers().map(|(server_id, server, record)| {
             let [group_count, resulting_group_count] =
@@ -264,8 +271,11 @@ impl MapState {
             ServerForecast {
                 name: server.name.clone(),
                 capacity_bytes: server.capacity_bytes,
-                stored_bytes: record.statistics.stored_bytes,
-                resulting_stored_bytes: get_bytes(resulting_group_count),
+                stored_bytes: record
+                    .statistics
+                    .stored_bytes
+                    .saturating_add(space.servers[&server_id].statistics.coding.fragment_bytes),
+                resulting_stored_bytes: get_bytes(server_id, resulting_group_count),
                 group_count,
                 resulting_group_count,
             }

@@ -103,8 +103,12 @@ impl PoolSpace<'_> {
     /// It is too high by the extents that name several of them. The fragments that the conversions release are the margin
     /// for servers with more than the mean share. Data that stays coded needs only the space of the moved fragments.
     pub fn estimate_drain_permille(&self, servers: &BTreeMap<ServerId, Server>) -> u64 {
-        let is_draining =
-            |server_id| servers.get(server_id).is_some_and(|server| server.state == ServerState::Draining);
+        // The fragments of a store that an empty one has replaced are rebuilt in the repair reserve.
+        let is_rebuilt =
+            |server: &Server| server.was_active_at_loss && is_safeguard_enabled(Safeguard::RebuildWithoutCopies);
+        let is_draining = |server_id| {
+            servers.get(server_id).is_some_and(|server| server.state == ServerState::Draining && !is_rebuilt(server))
+        };
         let total_bytes: u64 = self.servers.values().map(|space| space.fragment_bytes).sum();
         let draining_servers = self.servers.iter().filter(|(server_id, _)| is_draining(*server_id));
         let draining_bytes: u64 = draining_servers.map(|(_, space)| space.fragment_bytes).sum();

@@ -73,17 +73,31 @@ pub(super) fn plan_rebuild(descriptor: &Descriptor, assessment: &Assessment, con
         Some(Migration) if assessment.stays_coded => list_misplaced_indexes(descriptor, servers),
         Some(BlockedWrite | Migration | Idle) => return Vec::new(),
     };
+    // A request has reserved no space, so its copies must not take the repair reserve. They follow the rebuild.
+    let is_requested =
+        coding.is_conversion_requested(descriptor) && !is_safeguard_enabled(Safeguard::RebuildBeforeConversion);
     let mut holders = indexes.iter().filter_map(|index| servers.get(&descriptor.receipts[*index].server_id));
     if indexes.is_empty()
         || feature_version < FeatureVersion::V4
         || assessment.lacks_fragments()
         || assessment.is_discarded
         || assessment.blocks_write
-        || (!assessment.stays_coded && (coding.is_conversion_requested(descriptor) || holders.any(requires_conversion)))
+        || (!assessment.stays_coded && (is_requested || holders.any(requires_conversion)))
     {
         return Vec::new();
     }
     let mut holder_ids = list_retained_holders(descriptor, &indexes);
+    if assessment.reason == Some(Migration) && is_safeguard_enabled(Safeguard::MoveWaitsForSpare) {
+        // No redundancy is missing, so the move can wait for a spare that is down or excluded.
+        let active_servers = servers.values().filter(|server| server.state == ServerState::Active);
+        let mut domains = BTreeSet::from_iter(active_servers.map(|server| &server.failure_domain));
+        holder_ids
+            .iter()
+            .flatten()
+            .filter_map(|id| servers.get(id))
+            .for_each(|row| _ = domains.remove(&row.failure_domain));
+        return if domains.len() >= indexes.len() { indexes } else { Vec::new() };
+    }
     for index in &indexes {
         let Some((spare_id, _)) = iter_spares(servers, &holder_ids).next() else { return Vec::new() };
         holder_ids[*index] = Some(spare_id);

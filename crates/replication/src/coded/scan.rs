@@ -58,7 +58,7 @@ impl Replica {
         });
         let report = CodedGroupReport { group, epoch, ..Default::default() };
         let mut scan = Scan { report, valid_duration: Duration::MAX, ..Scan::default() };
-        scan.outdated_policies = self.list_outdated_policies(descriptors, conditions.policy_revision);
+        scan.outdated_policies = self.list_outdated_policies(descriptors, conditions);
         let (mut inactive_holders, mut damaged_files) = (BTreeMap::new(), BTreeSet::new());
         let mut needed_holders = BTreeSet::new();
         for &(version, ref descriptor) in descriptors.iter() {
@@ -93,8 +93,9 @@ impl Replica {
             let unusable_count = assessment.count_fragments_from(FragmentHealth::Unconfirmed) as u8;
             report.coded_bytes += bytes;
             report.due_bytes += bytes * u64::from(assessment.reason.is_some());
-            report.requested_bytes +=
-                bytes * u64::from(conditions.coding.is_conversion_requested(descriptor) && !assessment.stays_coded);
+            let is_requested = conditions.coding.is_conversion_requested(descriptor)
+                && !self.is_exempt_from_request(descriptor.data_id, conditions);
+            report.requested_bytes += bytes * u64::from(is_requested);
             report.permanent_bytes += bytes * u64::from(assessment.stays_coded);
             report.degraded_bytes += bytes * u64::from(unusable_count > 0);
             report.rebuildable_bytes += bytes * u64::from(rebuilt_bytes > 0);

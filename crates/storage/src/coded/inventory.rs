@@ -9,6 +9,7 @@ use epochfs_protocol::peer::PeerRefusal;
 use epochfs_runtime::{Batcher, Safeguard, is_safeguard_enabled, record_coverage};
 use epochfs_store::FragmentInfo;
 use epochfs_types::{FragmentKey, GroupIndex, MAX_EXTENT_BYTES, ServerId};
+use futures::future::{join, join_all};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
@@ -84,6 +85,26 @@ impl InventorySender {
     }
 
     pub async fn send_inventories(self: Arc<Self>) {
+        let serve_writes = async {
+            loop {
+                self.space.serve_inventory_request(self.submit_stored_groups()).await;
+            }
+        };
+        join(self.send_due_inventories(), serve_writes).await;
+    }
+
+    /// Returns once each primary has answered for the groups in which this holder has fragments, or has timed out.
+    async fn submit_stored_groups(self: &Arc<Self>) {
+        let (store, mut groups_by_primary) = (&self.node.groups.store, BTreeMap::<_, Vec<_>>::new());
+        for group in store.list_groups().into_iter().filter(|group| !store.list_fragments(*group).is_empty()) {
+            if let Some(primary_id) = self.node.follower.find_primary(group) {
+                groups_by_primary.entry(primary_id).or_default().push(group);
+            }
+        }
+        join_all(groups_by_primary.into_iter().map(|(id, groups)| self.clone().submit_groups(id, groups))).await;
+    }
+
+    async fn send_due_inventories(self: &Arc<Self>) {
         // Each primary has its own queue, so that a frozen one delays no other.
         let mut queues = BTreeMap::<ServerId, Batcher<GroupIndex, ()>>::new();
         let mut last_full_inventory = None::<(Instant, Option<SpaceNeed>)>;

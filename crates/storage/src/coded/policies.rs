@@ -103,7 +103,8 @@ impl PolicyFollower {
     }
 
     async fn send_request(self: Arc<Self>, batch: Vec<Queries>) -> Vec<bool> {
-        let (epoch, start_time) = (self.node.follower.get_view().epoch, Instant::now());
+        let view = self.node.follower.get_view().clone();
+        let (epoch, convert_before_epoch, start_time) = (view.epoch, view.coding.convert_before_epoch, Instant::now());
         let request = GetRedundancies { data_ids: batch.iter().flat_map(Queries::keys).copied().collect() };
         let reply = timeout(CALL_TIMEOUT, self.metadata_service.call_leader(&request, CALL_TIMEOUT)).await;
         let reply = reply.ok().and_then(Result::ok);
@@ -115,7 +116,7 @@ impl PolicyFollower {
         let (revision, coded_data_ids) = (reply.policy_revision, BTreeSet::from_iter(reply.coded_data_ids));
         let mut changed_groups = Vec::new();
         for (data_id, groups) in batch.iter().flatten() {
-            let policy = FilePolicy { stays_coded: coded_data_ids.contains(data_id), revision };
+            let policy = FilePolicy { stays_coded: coded_data_ids.contains(data_id), revision, convert_before_epoch };
             changed_groups
                 .extend(groups.iter().filter(|group| self.node.groups.lock(**group).record_policy(*data_id, policy)));
         }

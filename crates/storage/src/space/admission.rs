@@ -166,6 +166,9 @@ pub struct Space {
     shortage: ShortageTracker,
     /// The time since which each call of [`Self::needs_garbage_release`] has returned true.
     full_time: Mutex<Option<Instant>>,
+    /// The start of the last inventory of all fragments that a write has waited for, once it has ended.
+    inventory_time: Mutex<Option<Instant>>,
+    inventory_needed: Notify,
     backfill_reservations: Mutex<BackfillReservations>,
     /// Their sum, which writes read without the lock.
     backfill_reserved_bytes: AtomicU64,
@@ -184,6 +187,8 @@ impl Space {
             coded_space: Default::default(),
             shortage: Default::default(),
             full_time: Default::default(),
+            inventory_time: Default::default(),
+            inventory_needed: Default::default(),
             backfill_reservations: Default::default(),
             backfill_reserved_bytes: Default::default(),
             backfill_waiting_bytes: Default::default(),
@@ -383,6 +388,14 @@ impl Space {
         is_needed
     }
 
+    /// Waits until a write needs an inventory of all fragments, and lets it proceed after `send_inventory`.
+    pub async fn serve_inventory_request(&self, send_inventory: impl Future<Output = ()>) {
+        self.inventory_needed.notified().await;
+        let start_time = Instant::now();
+        send_inventory.await;
+        *self.inventory_time.lock() = Some(start_time);
+    }
+
     /// Records that the conversions of all fragments of `group`, which have `bytes`, lack space on a member.
     pub fn record_blocked_fragments(&self, group: GroupIndex, bytes: u64) {
         self.blocked_fragments.lock().insert(group, (bytes, Instant::now()));
@@ -445,6 +458,13 @@ impl Space {
             return Shortage::Temporary;
         }
         let is_recent = duration < SHORTAGE_TIMEOUT;
+        // Overwrites leave garbage also on a server that has been full for long.
+        let has_inventory = self.inventory_time.lock().is_some_and(|time| time.elapsed() <= duration);
+        if is_recent && !has_inventory && self.needs_garbage_release() {
+            record_coverage("write: waited for the inventory of its shortage");
+            self.inventory_needed.notify_one();
+            return Shortage::Temporary;
+        }
         if is_recent && usage.fragment_bytes > blocked_bytes && is_safeguard_enabled(Safeguard::ConversionBeforeNoSpace)
         {
             record_coverage("write: waited for conversions");

@@ -3,7 +3,7 @@
 //! | Pool | A coded extent reserves | Writes leave free | Fragments |
 //! |---|---|---|---|
 //! | Without two spare failure domains | Its length | Nothing | Are released for a write that waits |
-//! | With them | What drains will convert | The repair reserve | Count as stored |
+//! | With them, or if the copies do not fit | What drains will convert | The repair reserve | Count as stored |
 
 use epochfs_map::RepairReserve;
 use epochfs_protocol::map::SpacePolicy;
@@ -48,11 +48,27 @@ impl CodedSpace {
 
     /// Applies a change of the other fields, or of the store's `usage`.
     pub fn update_reserve(&mut self, usage: &Usage) {
-        // A pool that has lost its spare domains may have more coded data than three copies' space. To reserve that would
-        // refuse all writes and repairs.
-        let converted_bytes = usage.stored_bytes - usage.reserved_bytes + usage.coded_bytes;
-        let exceeds_store = converted_bytes > sum_usable_bytes(usage) + usage.overrun_bytes;
-        self.active_reserve = self.pool_reserve.filter(|reserve| reserve.has_spare_domains || exceeds_store);
+        self.active_reserve =
+            self.pool_reserve.filter(|reserve| reserve.has_spare_domains || !self.can_reserve_copies(usage, *reserve));
+    }
+
+    /// A pool that has lost its spare domains may have more coded data than three copies' space. To reserve that would
+    /// refuse all writes and repairs, and convert data that a policy keeps coded.
+    fn can_reserve_copies(&self, usage: &Usage, reserve: RepairReserve) -> bool {
+        let (usable_bytes, converted_bytes) =
+            (sum_usable_bytes(usage), usage.stored_bytes - usage.reserved_bytes + usage.coded_bytes);
+        let share_bytes = reserve.scale_bytes(usable_bytes);
+        let fits = if usage.coded_bytes <= share_bytes {
+            // The repair reserve would take more space from writes than the copies do.
+            converted_bytes <= usable_bytes + usage.overrun_bytes
+        } else if self.is_unreserved() || (self.policy.has_unreserved_data && reserve.has_full_width) {
+            // The data exceeds what the pool has admitted with copies, so their reservations must leave space for writes.
+            // The margin also prevents oscillation.
+            converted_bytes + usage.fragment_bytes + share_bytes <= usable_bytes
+        } else {
+            converted_bytes + usage.fragment_bytes <= usable_bytes + usage.overrun_bytes
+        };
+        fits || !is_safeguard_enabled(Safeguard::CopyReservationCheck)
     }
 
     pub fn is_unreserved(&self) -> bool {
@@ -158,18 +174,30 @@ mod tests {
     }
 
     #[test]
-    fn without_spare_domains_only_a_server_that_cannot_convert_its_data_reserves_no_copies() {
-        for (has_spare_domains, coded_gib, expected_bytes) in
-            [(true, 10, 20 * GIB), (false, 90, 0), (false, 91, 20 * GIB)]
-        {
-            let pool_reserve = Some(RepairReserve { permille: 200, has_spare_domains });
-            let (mut space, usage) =
-                (CodedSpace { pool_reserve, ..CodedSpace::default() }, create_usage(10, coded_gib, 30));
+    fn without_spare_domains_a_server_reserves_copies_only_if_they_fit_beside_its_fragments() {
+        // Each row starts in the mode that the previous one has left.
+        let mut space = CodedSpace::default();
+        for (has_spare_domains, (replicated_gib, coded_gib), expected_bytes) in [
+            (false, (10, 60), 0),
+            (false, (10, 61), 20 * GIB),
+            (false, (10, 41), 20 * GIB),
+            (false, (10, 40), 0),
+            (true, (10, 10), 20 * GIB),
+            (false, (55, 20), 0),
+        ] {
+            space.pool_reserve = Some(RepairReserve { permille: 200, has_spare_domains, has_full_width: true });
+            let usage = create_usage(replicated_gib, coded_gib, 30);
             space.update_reserve(&usage);
             assert_eq!(
                 (space.is_unreserved(), space.get_repair_reserve_bytes(&usage)),
                 (expected_bytes > 0, expected_bytes)
             );
+        }
+        // A server that joins such a pool is not filled by the reservations of the groups that it receives.
+        space.policy.has_unreserved_data = true;
+        for (coded_gib, is_unreserved) in [(80, false), (81, true)] {
+            space.update_reserve(&create_usage(0, coded_gib, 0));
+            assert_eq!(space.is_unreserved(), is_unreserved);
         }
     }
 }
