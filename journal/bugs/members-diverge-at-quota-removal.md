@@ -25,7 +25,7 @@ result of a member that has not restarted. Filtering in the removal would also h
 **Clusters that have diverged.** Nothing in the previous release shows it. The [upgrade steps](../../docs/operators/operations.md#resynchronize-the-metadata-members)
 replace each follower's state with `member remove` and `member add`. Emptying a member without them gives no reliable sign that it has caught up.
 An emptied member replays the log while that is complete, and would then differ from a leader that had restarted, so the steps first make the log advance.
-That case, in which the leader is the restarted member, follows from the code and has no test.
+One run with a restarted leader ended with equal digests. One without the steps ended with different ones.
 
 **Tests.** `upgrade/test_diverged_members.py` has the bug, and the steps on a diverged cluster of `c66a8388`; without the steps, 50 files are gone.
 `state::tests::determinism` compares a member that restarts at random with one that does not; 2,000 histories of 400 commands found no further
