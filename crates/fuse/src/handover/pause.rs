@@ -39,15 +39,37 @@ impl MountState {
         join_all(files.iter().filter(|file| file.is_writable()).map(|file| file.get_file().sync())).await;
     }
 
-    /// Does most of a pause's work while calls continue. Until the buffer is small, each write waits for up to `max_delay`.
-    pub(super) async fn prepare_pause(&self, _: &GateGuard<'_>, max_delay: Duration) {
-        self.client.send_accesses().await;
-        self.release_page_leases().await;
-        loop {
-            self.gate.start_round(GateMode::HoldingWrites);
-            if tokio::time::timeout(max_delay, self.save_open_files()).await.is_ok() {
-                return;
+    /// Does most of a pause's work while calls continue, and returns whether it took at most `max_delay`.
+    ///
+    /// Each new write waits until the next call, so the buffer becomes small.
+    pub(super) async fn try_prepare_pause(&self, _: &GateGuard<'_>, max_delay: Duration) -> bool {
+        self.gate.start_round(GateMode::HoldingWrites);
+        let preparation = async {
+            self.client.send_accesses().await;
+            self.release_page_leases().await;
+            self.save_open_files().await;
+        };
+        tokio::time::timeout(max_delay, preparation).await.is_ok()
+    }
+
+    /// Keeps the write buffer small while `work` runs. Each write waits for up to `max_delay`.
+    pub(super) async fn throttle_writes<T>(
+        &self,
+        _: &GateGuard<'_>,
+        max_delay: Duration,
+        work: impl Future<Output = T>,
+    ) -> T {
+        let throttle = async {
+            loop {
+                self.gate.start_round(GateMode::HoldingWrites);
+                tokio::time::timeout(max_delay, self.save_open_files()).await.ok();
+                tokio::time::sleep(CHECK_INTERVAL).await;
             }
+        };
+        tokio::select! {
+            biased;
+            output = work => output,
+            output = throttle => output,
         }
     }
 

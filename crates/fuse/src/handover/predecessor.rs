@@ -18,8 +18,8 @@ use super::channel::Channel;
 use super::inode_tables::TableTransfer;
 use super::pause::GateGuard;
 use super::{
-    COMMITTED, HandoverError, Instruction, Introduction, MAX_PAUSE_LIMIT, MountOrigin, Obstacle, Offer, PREPARED,
-    read_namespace_ids,
+    COMMITTED, FileReference, HandoverError, Instruction, Introduction, MAX_PAUSE_LIMIT, MountOrigin, Obstacle, Offer,
+    PREPARED, read_namespace_ids,
 };
 use crate::connection::Handshake;
 use crate::mount_state::MountState;
@@ -81,6 +81,22 @@ impl HandoverService {
     }
 }
 
+async fn accept_successor(listener: &UnixListener) -> UnixStream {
+    loop {
+        match listener.accept().await {
+            Ok((stream, _)) => return stream,
+            // The process lacks descriptors.
+            Err(_) => sleep(RETRY_DELAY).await,
+        }
+    }
+}
+
+/// Makes the successor have exactly the files of `references` open.
+async fn request_files(channel: &mut Channel, references: Vec<FileReference>) -> io::Result<()> {
+    channel.send_message(&Instruction::Prepare(references)).await?;
+    channel.receive_signal(PREPARED).await
+}
+
 impl Shared {
     async fn serve_successors(self: Arc<Self>, listener: UnixListener) {
         let mut exchanges = FuturesUnordered::new();
@@ -89,11 +105,7 @@ impl Shared {
                 Some(result) = exchanges.next() => if let Err(error) = result {
                     tracing::warn!(%error, "a replacement has failed; this mount continues");
                 },
-                result = listener.accept() => match result {
-                    Ok((stream, _)) => exchanges.push(self.serve_successor(stream)),
-                    // The process lacks descriptors. A sleep here would delay the end of a pause.
-                    Err(_) => tokio::task::yield_now().await,
-                },
+                stream = accept_successor(&listener) => exchanges.push(self.serve_successor(stream)),
             }
         }
     }
@@ -130,21 +142,15 @@ impl Shared {
                  busy, or raise --max-pause"
             ))
         };
-        let mut obstacle = Obstacle::from("the successor has not opened the files");
+        let mut obstacle = Obstacle::new();
         let table_transfer = TableTransfer::start(state);
         loop {
             state.check_lasting_obstacles().map_err(HandoverError::Refused)?;
-            let opening = async {
-                table_transfer.send_changes(channel).await?;
-                channel.send_message(&Instruction::Prepare(state.list_file_references())).await?;
-                channel.receive_signal(PREPARED).await
-            };
-            timeout_at(deadline, opening).await.map_err(|_| refuse(&obstacle))??;
+            let gate_guard = GateGuard(&state.gate);
+            let preparation = self.prepare_attempt(channel, &table_transfer, &gate_guard, max_pause / 4, &mut obstacle);
+            timeout_at(deadline, preparation).await.map_err(|_| refuse(&obstacle))??;
             let root = state.path_descriptors.open_root().map(Arc::new);
             let root = root.ok_or(HandoverError::Refused("its mount point was moved or covered".to_owned()))?;
-            let gate_guard = GateGuard(&state.gate);
-            let preparation = timeout_at(deadline, state.prepare_pause(&gate_guard, max_pause / 4));
-            preparation.await.map_err(|_| refuse("the buffered writes and mapped pages are not saved yet"))?;
 
             let start_time = Instant::now();
             attempt_timeout = attempt_timeout.min(max_pause * 3 / 5);
@@ -164,6 +170,40 @@ impl Shared {
             }
             attempt_timeout *= 2;
             sleep(RETRY_DELAY + RETRY_DELAY * (get_random_u64() % 100) as u32 / 100).await;
+        }
+    }
+
+    /// Returns once the successor has opened the files, and the mount has little left to save.
+    async fn prepare_attempt(
+        &self,
+        channel: &mut Channel,
+        table_transfer: &TableTransfer<'_>,
+        gate_guard: &GateGuard<'_>,
+        max_delay: Duration,
+        obstacle: &mut Obstacle,
+    ) -> io::Result<()> {
+        let state = &self.state;
+        // An earlier attempt's obstacle has used up the time.
+        let is_first_attempt = obstacle.is_empty();
+        let mut record_obstacle = |text: &str| is_first_attempt.then(|| *obstacle = text.to_owned());
+        record_obstacle("the successor has not received the kernel's inodes");
+        table_transfer.send_changes(channel).await?;
+        loop {
+            record_obstacle("the buffered writes and mapped pages are not saved yet");
+            while !state.try_prepare_pause(gate_guard, max_delay).await {
+                // The successor closes its files, which would count as open for writing. The reply shows that it runs.
+                state.throttle_writes(gate_guard, max_delay, request_files(channel, Vec::new())).await?;
+            }
+            // Each open recalls a lease, whose return blocks that file's writes until its buffer is saved.
+            record_obstacle("the successor has not opened the files");
+            let opening = async {
+                table_transfer.send_changes(channel).await?;
+                request_files(channel, state.list_file_references()).await
+            };
+            state.throttle_writes(gate_guard, max_delay, opening).await?;
+            if state.try_prepare_pause(gate_guard, max_delay).await {
+                return Ok(());
+            }
         }
     }
 
