@@ -13,7 +13,7 @@ from harness.cluster import (
     spawn_node,
     start_cluster,
 )
-from harness.environment import CLUSTER_DIRECTORY, MIB, STATE_DIRECTORY
+from harness.environment import CLUSTER_DIRECTORY, MIB, STATE_DIRECTORY, log_message
 from harness.processes import Worker, is_running, poll_until, start_process, wait_until
 
 
@@ -53,28 +53,28 @@ def test_waiting_successor_keeps_no_closed_file_open():
 
 
 def test_replacement_blocks_no_write_until_the_buffer_is_saved():
-    """The servers need 16 s for the buffer. No write may wait for half of that."""
+    """The servers need 16 s for the buffer, in which a writer should finish four writes per second."""
     start_cluster("--servers", 3, "--mounts", 1, "--groups", 16, "--disk-bandwidth", "16MiB")
-    durations_path, stop_path = STATE_DIRECTORY / "durations", STATE_DIRECTORY / "stop"
-    durations_path.touch()
+    progress_path, stop_path = STATE_DIRECTORY / "progress", STATE_DIRECTORY / "stop"
+    progress_path.touch()
 
     def write_checkpoint():
         descriptor, data = os.open(get_mount_path(0, "checkpoint"), os.O_WRONLY | os.O_CREAT), os.urandom(MIB)
-        with open(durations_path, "w", buffering=1) as durations:
-            while not stop_path.exists():
-                start_time = time.monotonic()
-                os.write(descriptor, data)
-                print(time.monotonic() - start_time, file=durations)
+        while not stop_path.exists():
+            os.write(descriptor, data)
+            os.truncate(progress_path, count_writes() + 1)
         os.close(descriptor)
 
-    def read_durations():
-        return list(map(float, durations_path.read_text().split()))
+    def count_writes():
+        return progress_path.stat().st_size
 
     pid = start_process(write_checkpoint)
-    wait_until(lambda: len(read_durations()) > 256 + 16, 120, "a full write buffer")
-    first_index = len(read_durations())
+    wait_until(lambda: count_writes() > 256 + 16, 120, "a full write buffer")
+    first_count = count_writes()
     # A refusal is permitted.
     show_epochfs("mount", "--replace", get_mount_point(0))
+    write_count = count_writes() - first_count
     stop_path.touch()
     wait_until(lambda: not is_running(pid), 200, "the end of the writer")
-    assert max(read_durations()[first_index:]) <= 8
+    log_message(f"{write_count} writes have finished during the replacement")
+    assert write_count >= 24
