@@ -32,12 +32,12 @@ int clock_gettime(clockid_t clock, struct timespec *time) {{
 """
 
 
-def start_cluster_with_clock_offsets(*options):
+def start_cluster_with_clock_offsets(*options, **keywords):
     """The nodes that start later also have the adjustable clock."""
     (source := STATE_DIRECTORY / "clock.c").write_text(CLOCK_SOURCE)
     run_program("gcc", "-shared", "-fPIC", "-o", source.with_suffix(".so"), source)
     os.environ["LD_PRELOAD"] = str(source.with_suffix(".so"))
-    start_shared_cluster(*options)
+    start_shared_cluster(*options, **keywords)
 
 
 def replace_offset(path, seconds):
