@@ -6,10 +6,10 @@ import os
 
 import pytest
 from harness.access import use_identity
-from harness.cluster import find_leader, get_mount_path, get_mount_point, run_epochfs, stop_nodes
+from harness.cluster import find_leader, get_mount_path, get_mount_point, list_session_ids, run_epochfs, stop_nodes
 from harness.commands import send_command
-from harness.environment import STATE_DIRECTORY
-from harness.files import get_outcome
+from harness.environment import MIB, STATE_DIRECTORY
+from harness.files import get_outcome, write_with_flags
 from harness.processes import Worker, run_program, wait_until
 from harness.users import OTHER_ID, USER_ID, run_as_user, start_shared_cluster
 
@@ -149,6 +149,52 @@ def test_file_of_a_killed_mount_is_refused_and_the_commit_survives_the_leader():
     (directory / "0").write_bytes(CONTENTS)
     commit_checkpoint(directory, "--expect-files", 2, "--keep-last", 1)
     assert sorted(os.listdir(get_mount_path(0, "run"))) == ["b", "latest"]
+
+
+def rewrite_file(path):
+    with use_identity(USER_ID):
+        path.write_bytes(CONTENTS)
+
+
+def test_checkpoint_with_a_refused_write_is_refused_until_rewritten():
+    start_run()
+    commit_checkpoint(write_checkpoint("good"))
+    run_epochfs("quota", "set", get_mount_path(0, "run"), "--bytes", "1MiB")
+    directory = write_checkpoint("short")
+    rewrite_file(directory / "0")
+    (directory / "inner/1").write_bytes(b"")
+    # The job ignores the errors. One file keeps a part of its data, and one stays empty.
+    for name, flags in (("0", os.O_APPEND), ("inner/1", 0)):
+        assert get_outcome(write_with_flags, directory / name, flags, bytes(4 * MIB)) == "EDQUOT"
+    assert (directory / "inner/1").stat().st_mtime >= directory.stat().st_mtime
+    for name in ("0", "inner/1"):
+        expect_refusal("had no space", directory, "--expect-files", 2, "--keep-last", 1)
+        assert list_run() == ["good", "latest", "short"]
+        rewrite_file(directory / name)
+    assert commit_checkpoint(directory, "--expect-files", 2, "--keep-last", 1)["removed_count"] == 1
+
+
+def test_files_of_a_failed_node_are_committed_once_rewritten():
+    start_shared_cluster("--session-timeout", "10s", mount_count=3)
+    with use_identity(USER_ID):
+        (directory := get_mount_path(0, "step")).mkdir()
+        for name in ("empty", "shared"):
+            (directory / name).touch()
+    rank = Worker()
+    for mount_index, name in ((1, "empty"), (1, "shared"), (2, "shared")):
+        descriptor = rank.evaluate_expression(f"os.open('{get_mount_path(mount_index, 'step')}/{name}', os.O_WRONLY)")
+        if name == "shared":
+            rank.evaluate_expression(f"os.pwrite({descriptor}, b'x' * 1000, {mount_index * 1000})")
+            rank.evaluate_expression(f"os.fsync({descriptor})")
+    # The reader ends the writers' leases.
+    (directory / "shared").read_bytes()
+    stop_nodes(["mount-1"])
+    rank.process.kill()
+    rewrite_file(directory / "shared")
+    wait_until(lambda: not list_session_ids("mount-1"), 90, "the eviction")
+    expect_refusal(f"{directory}/empty: it has lost a write", directory)
+    rewrite_file(directory / "empty")
+    assert commit_checkpoint(directory)["bytes"] == 2 * len(CONTENTS)
 
 
 def test_checkpoints_with_an_immutable_entry_or_a_mount_point_stay():

@@ -10,8 +10,8 @@ USER_ID, OTHER_ID, GROUP_ID = 1000, 1001, 2000
 USER_BINARY = STATE_DIRECTORY / "epochfs"
 
 
-def start_shared_cluster(*options, mount_count=2, binary=BINARY):
-    start_cluster("--servers", 3, "--mounts", mount_count, "--groups", 16, *options, binary=binary)
+def start_shared_cluster(*options, server_count=3, mount_count=2, binary=BINARY):
+    start_cluster("--servers", server_count, "--mounts", mount_count, "--groups", 16, *options, binary=binary)
     shutil.copy(BINARY, USER_BINARY)
     for directory in (STATE_DIRECTORY, CLUSTER_DIRECTORY):
         directory.chmod(0o711)

@@ -11,7 +11,7 @@ from harness.processes import run_program
 
 @pytest.mark.skipif(not OLD_BINARY, reason="EPOCHFS_PREVIOUS does not name a build of the previous release")
 def test_purge_period_starts_again_at_upgrade_finish():
-    start_cluster_with_clock_offsets(mount_count=1, binary=OLD_BINARY)
+    start_cluster_with_clock_offsets(server_count=4, mount_count=1, binary=OLD_BINARY)
     tree = get_mount_path(0, "scratch")
     (checkpoint := tree / "step").mkdir(parents=True)
     for directory in (tree, checkpoint):

@@ -133,7 +133,8 @@ impl Inode {
         is_grow_only: bool,
         known_error_count: u64,
     ) -> Result<(), Error> {
-        if self.state.lock().is_unshared {
+        // Also an empty file can have lost a write, and only the service's truncation clears that mark.
+        if self.state.lock().is_unshared && (size > 0 || is_grow_only) {
             let (contents, old_size) = self.resolve_size().await?;
             if size >= old_size || is_grow_only {
                 self.check_hole(size, known_error_count).await?;
