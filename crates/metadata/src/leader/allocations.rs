@@ -19,10 +19,12 @@ use tokio::sync::{Notify, oneshot};
 
 use super::unreported_writes::ReleasePasses;
 use super::{Leader, RequestError, RequestResult};
-use crate::state::{AllocationPlan, split_failure};
+use crate::state::{AllocationPlan, Change, State, Topic, split_failure};
 
 /// Interval at which the servers learn of released space and of moved groups, unless an allocation starts a round.
 const UPDATE_INTERVAL: Duration = Duration::from_millis(500);
+/// The pause after each removal of deleted pieces, which leaves the state to the clients' requests.
+const RELEASE_INTERVAL: Duration = Duration::from_millis(1);
 /// While allocations arrive, a server withholds this multiple of a round's largest share in advance, so that most of
 /// them need no request. The first round without an allocation releases that.
 const HEADROOM_FACTOR: u64 = 64;
@@ -163,6 +165,15 @@ impl Leader {
             if self.get_feature_version() >= FeatureVersion::V4 {
                 self.run_round(&mut rounds, &*self.service.storage.get_routing(Epoch(0)).await).await?;
             }
+        }
+    }
+
+    pub(super) async fn release_deleted_pieces(&self) -> RequestResult<()> {
+        loop {
+            let has_work = |state: &State| Ok(state.has_deleted_allocations()?.then_some(()));
+            self.wait_for_state(&[Topic::DeletedPieces], has_work).await?;
+            self.propose_small(Change::ReleaseDeletedPieces).await?;
+            tokio::time::sleep(RELEASE_INTERVAL).await;
         }
     }
 
@@ -309,7 +320,7 @@ impl Leader {
         self.confirm_leadership().await?;
         let mut allocations = Vec::new();
         for ranges in request.ranges.chunks(CHECKED_RANGE_COUNT) {
-            let find_all = |state: &crate::state::State| {
+            let find_all = |state: &State| {
                 let find_range =
                     |(data_id, range): &(DataId, Range<u64>)| match state.find_allocation(*data_id, range)? {
                         None => state.find_reserved_range(*data_id),

@@ -9,6 +9,7 @@ mod awaited_reports;
 mod backup;
 mod checkpoints;
 mod confirmation;
+mod credit_queue;
 mod data_loss;
 mod deferred_opens;
 mod directory_leases;
@@ -96,6 +97,7 @@ pub struct Leader {
     claimed_files: ClaimedFiles,
     writer_queries: SharedQueries<()>,
     allocations: Arc<allocations::Allocations>,
+    credit_queue: parking_lot::Mutex<credit_queue::CreditQueue>,
     upgraded_sessions: upgrade::UpgradedSessions,
     link_reports: LinkReports,
     load_reports: load_reports::LoadReports,
@@ -154,6 +156,7 @@ impl Leader {
             claimed_files,
             writer_queries: SharedQueries::default(),
             allocations: Arc::default(),
+            credit_queue: Default::default(),
             upgraded_sessions: Default::default(),
             link_reports: LinkReports::default(),
             load_reports: Default::default(),
@@ -212,6 +215,7 @@ impl Leader {
             repeat_after_refusal("run_purge_passes", || self.run_purge_passes()),
             repeat_after_refusal("run_elapsed_time_commits", || self.run_elapsed_time_commits()),
             repeat_after_refusal("run_quota_recounts", || self.run_quota_recounts()),
+            repeat_after_refusal("release_deleted_pieces", || self.release_deleted_pieces()),
             repeat_after_refusal("sweep_claimed_files", || self.sweep_claimed_files())
         )
         .map(drop)

@@ -22,6 +22,7 @@ impl Leader {
             Operation::Resize { .. }
             | Operation::Link { .. }
             | Operation::Allocate(_)
+            | Operation::AcquireQuotaCredit(_)
             | Operation::SetQuota { .. }
             | Operation::SetImmutable { .. }
             | Operation::PurgeFiles(_) => true,

@@ -1,12 +1,14 @@
-//! Counts the trees that get a quota, and has the servers withhold their reservations.
+//! Counts the trees that get a quota, orders the requests for credit, and has the servers withhold their reservations.
 
 use std::time::Duration;
 
-use epochfs_protocol::metadata::InodeId;
+use epochfs_protocol::metadata::{InodeId, MetadataError, Mutate, Operation, Outcome};
+use tokio::time::Instant;
 
 use super::allocations::Grant;
-use super::{Leader, RequestResult};
-use crate::state::{Change, State, Topic};
+use super::credit_queue::RequestKey;
+use super::{Leader, RequestError, RequestResult};
+use crate::state::{Change, State, Topic, split_failure};
 
 /// The pause after each commit, which leaves the state to the clients' requests.
 const RECOUNT_INTERVAL: Duration = Duration::from_millis(1);
@@ -18,6 +20,32 @@ impl Leader {
             self.wait_for_state(&[Topic::QuotaRecounts], has_work).await?;
             self.propose_small(Change::CountQuotas).await?;
             tokio::time::sleep(RECOUNT_INTERVAL).await;
+        }
+    }
+
+    /// Fails with `LeaseHeld` if `request` would get credit that an earlier request has recalled.
+    ///
+    /// It cannot wait here, because a client releases no credit while it has such a request in progress.
+    pub(super) fn enqueue_credit_request(&self, request: &Mutate) -> RequestResult<Option<RequestKey>> {
+        let Mutate { session_id, operation, .. } = request;
+        if !matches!(operation, Operation::AcquireQuotaCredit(_) | Operation::Allocate(_)) {
+            return Ok(None);
+        }
+        // The apply reports an invalid request.
+        let demand = self.read_state(|state| Ok(split_failure(state.find_credit_demand(*session_id, operation))?))?;
+        let Ok(Some(demand)) = demand else { return Ok(None) };
+        let key = self.credit_queue.lock().admit_request(*session_id, demand, Instant::now().into_std());
+        Ok(Some(key.ok_or(MetadataError::LeaseHeld)?))
+    }
+
+    pub(super) fn finish_credit_request(&self, key: RequestKey, result: &RequestResult<Outcome>) {
+        let mut queue = self.credit_queue.lock();
+        match result {
+            Err(RequestError::Refused(MetadataError::LeaseHeld | MetadataError::Pending)) => {
+                queue.renew_request(key, Instant::now().into_std())
+            }
+            Ok(Outcome::Credit(granted_bytes)) => queue.finish_request(key, *granted_bytes),
+            _ => queue.finish_request(key, 0),
         }
     }
 

@@ -21,9 +21,24 @@ const MAX_PATH_NAME_COUNT: usize = 2048;
 const PROMPT_SIZE_TIMEOUT: Duration = Duration::from_millis(500);
 
 impl Leader {
-    pub async fn mutate(self: &Arc<Self>, mut request: Mutate, deadline: Option<LeaderTime>) -> RequestResult<Outcome> {
+    pub async fn mutate(self: &Arc<Self>, request: Mutate, deadline: Option<LeaderTime>) -> RequestResult<Outcome> {
         self.check_deadline(deadline)?;
-        let (size_bytes, session_id) = (check_request_limits(&request)?, request.session_id);
+        let size_bytes = check_request_limits(&request)?;
+        let credit_request = self.enqueue_credit_request(&request)?;
+        let result = self.execute_mutation(request, size_bytes, deadline).await;
+        if let Some(key) = credit_request {
+            self.finish_credit_request(key, &result);
+        }
+        result
+    }
+
+    async fn execute_mutation(
+        self: &Arc<Self>,
+        mut request: Mutate,
+        size_bytes: usize,
+        deadline: Option<LeaderTime>,
+    ) -> RequestResult<Outcome> {
+        let session_id = request.session_id;
         let (mut end_offset, mut timestamp_exchange, mut grant) = (None, None, None);
         match request.operation {
             Operation::Resize { inode_id, size, is_grow_only, .. } => {

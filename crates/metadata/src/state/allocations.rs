@@ -8,7 +8,7 @@ use std::ops::Range;
 use epochfs_map::Layout;
 use epochfs_protocol::metadata::{Allocate, Allocation, InodeId, MetadataError};
 use epochfs_raft::StateError;
-use epochfs_types::{DataId, SessionId};
+use epochfs_types::{DataId, FeatureVersion, SessionId};
 use itertools::Itertools;
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
@@ -16,12 +16,16 @@ use serde::{Deserialize, Serialize};
 use super::inode::FileData;
 use super::keys::RowKind;
 use super::quotas::plan_reservation;
-use super::{State, StateResult, require};
+use super::{State, StateResult, Topic, require};
 
 /// From this number of a file's pieces on, a write in the interior of a piece releases no space.
 const MAX_SPLIT_PIECE_COUNT: u64 = 1 << 18;
 /// Number of pieces that one scan reads. Most changes need only one.
 const SCAN_PIECE_COUNT: usize = 4;
+/// A deletion leaves a larger number of pieces to later commits. One commit can delete hundreds of files.
+const MAX_DELETED_PIECE_COUNT: u64 = 16;
+/// Pieces of deleted contents that one commit removes.
+const RELEASE_STEP_COUNT: usize = 1024;
 
 /// Allocated offsets of one file. It is a stored format.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -275,6 +279,49 @@ impl State {
             }
             self.replace_pieces(data, &old_pieces, parts.flat_map(|[before, _, after]| [before, after]).collect());
             self.invalidate_stored_ranges(data)?;
+        }
+        Ok(())
+    }
+
+    /// Removes all allocated ranges of deleted contents, at once or through [`Self::release_deleted_pieces`].
+    pub(super) fn delete_allocation(&mut self, mut data: FileData) -> StateResult<()> {
+        if data.piece_count <= MAX_DELETED_PIECE_COUNT || self.get_feature_version() < FeatureVersion::V5 {
+            return self.release_allocation(&mut data, 0..u64::MAX);
+        }
+        self.invalidate_stored_ranges(&FileData { allocation: Allocation::default(), ..data })?;
+        self.rows.put(RowKind::DeletedAllocation.get_key(data.contents.layout.data_id.0, 0), &data);
+        self.emit_change(Topic::DeletedPieces);
+        Ok(())
+    }
+
+    pub(super) fn has_deleted_pieces(&self, data_id: DataId) -> StateResult<bool> {
+        let key = RowKind::DeletedAllocation.get_key(data_id.0, 0);
+        Ok(self.header.allocations.piece_count > 0 && self.rows.get::<()>(key)?.is_some())
+    }
+
+    pub fn has_deleted_allocations(&self) -> StateResult<bool> {
+        Ok(!self.rows.scan::<()>(RowKind::DeletedAllocation.get_keys_from(0, 0), 1)?.is_empty())
+    }
+
+    /// Applies a `Change::ReleaseDeletedPieces`.
+    pub(super) fn release_deleted_pieces(&mut self) -> StateResult<()> {
+        let (mut remaining_count, keys) = (RELEASE_STEP_COUNT, RowKind::DeletedAllocation.get_keys_from(0, 0));
+        for (key, mut data) in
+            self.rows.scan::<FileData>(keys, RELEASE_STEP_COUNT / MAX_DELETED_PIECE_COUNT as usize)?
+        {
+            for (_, piece) in
+                self.rows.scan::<Piece>(RowKind::AllocatedPiece.get_keys_within(key.1, 0), remaining_count)?
+            {
+                self.account_piece(&mut data, piece, false);
+                remaining_count -= 1;
+            }
+            match data.piece_count {
+                0 => self.rows.remove(key),
+                _ => self.rows.put(key, &data),
+            }
+            if remaining_count == 0 {
+                break;
+            }
         }
         Ok(())
     }

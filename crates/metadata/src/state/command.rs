@@ -111,6 +111,8 @@ pub enum Change {
     ReleaseHandles(SessionId, Vec<(InodeId, RequestId)>),
     /// Changes nothing, so that an idle service stores [`Command::elapsed_time`]. It needs feature version 5.
     RecordElapsedTime,
+    /// Removes the next allocated pieces of deleted contents. It needs feature version 5.
+    ReleaseDeletedPieces,
 }
 
 /// The leader's options that affect the results of changes.
@@ -163,6 +165,8 @@ pub enum Topic {
     EndedSessions,
     /// The entries of a directory must be assigned to its quota.
     QuotaRecounts,
+    /// Deleted contents have left allocated pieces.
+    DeletedPieces,
 }
 
 /// A consequence of a [`Change`] for the leader. A new leader derives the outstanding ones from the state.

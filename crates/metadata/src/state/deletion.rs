@@ -90,7 +90,7 @@ impl State {
     }
 
     pub(super) fn delete_data(&mut self, inode_id: InodeId, data: &FileData) -> StateResult<()> {
-        self.release_allocation(&mut { *data }, 0..u64::MAX)?;
+        self.delete_allocation(*data)?;
         let data_id = data.contents.layout.data_id;
         if data_id.0 != inode_id.0 {
             self.rows.remove(get_replacement_data_key(data_id));

@@ -263,6 +263,7 @@ impl State {
             self.put_inode(inode_id, &inode);
         }
         let opened = self.add_handle(caller, inode_id, &inode, access)?;
+        inode.is_uncharged = false;
         if access != Access::Read {
             self.trim_excess_bytes(inode_id, &mut inode)?;
         }
@@ -290,6 +291,9 @@ impl State {
             holder.handles.push(handle);
             holder.session_lease = session_lease;
         })?;
+        if inode.is_uncharged {
+            self.update_inode_charge(inode_id, inode);
+        }
         if is_writer {
             self.supersede_stored_timestamps(inode_id, inode);
         }
@@ -496,8 +500,9 @@ impl State {
         self.record_use(inode_id)?;
         let file = &self.open_files[&inode_id];
         let (inode, status) = (file.may_lack_name.then(|| self.get_inode(inode_id)).transpose()?, file.status);
-        let deleted_inode = inode.filter(|inode| inode.link_count == 0 && !self.is_retained(inode_id));
-        if deleted_inode.is_none() && status.needs_repair() {
+        let unlinked_inode = inode.filter(|inode| inode.link_count == 0);
+        let is_deleted = unlinked_inode.is_some() && !self.is_retained(inode_id);
+        if !is_deleted && status.needs_repair() {
             return Ok(());
         }
         self.open_files.remove(&inode_id);
@@ -507,6 +512,11 @@ impl State {
         if status != FileStatus::default() {
             self.rows.remove(RowKind::FileStatus.get_key(inode_id.0, 0));
         }
-        deleted_inode.map_or(Ok(()), |inode| self.delete_inode(inode_id, &inode))
+        match unlinked_inode {
+            Some(inode) if is_deleted => self.delete_inode(inode_id, &inode)?,
+            Some(inode) => self.update_inode_charge(inode_id, &inode),
+            None => {}
+        }
+        Ok(())
     }
 }

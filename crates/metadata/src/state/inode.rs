@@ -56,6 +56,9 @@ pub struct Inode {
     /// Orders the last change of a file's owner or flag after the removals that were then unfinished.
     #[serde(with = "epochfs_types::since_v5")]
     pub protection_id: u64,
+    /// Whether the file has neither a name nor a handle, so that its quota does not count it.
+    #[serde(with = "epochfs_types::since_v5")]
+    pub is_uncharged: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -126,6 +129,7 @@ impl Inode {
             used_until: Duration::ZERO,
             creation_time: now,
             protection_id: 0,
+            is_uncharged: false,
         }
     }
 

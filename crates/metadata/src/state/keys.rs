@@ -42,6 +42,8 @@ pub enum RowKind {
     UnwrittenPiece = 17,
     /// Data ID, 0: `UnreportedWrites`.
     UnreportedWrites = 18,
+    /// Data ID, 0: the `FileData` of deleted contents that still have pieces.
+    DeletedAllocation = 19,
     /// Page ID, 0: the `AdjustedPath` values.
     RestoreReport = 20,
     /// The root directory of the tree, 0: `DetachedTree`.

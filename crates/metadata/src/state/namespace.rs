@@ -4,6 +4,7 @@ use epochfs_protocol::metadata::{
     Attributes, EntryName, FileType, InodeId, MAX_LINK_COUNT, MetadataError, NewNode, NewPermissions, Permissions,
     RESERVED_ID_COUNT, User,
 };
+use epochfs_types::DataId;
 
 use super::acls::inherit_acls;
 use super::directory::Bucket;
@@ -111,7 +112,10 @@ impl State {
 
     /// Refuses an ID that would replace a file, or that a later one could get.
     pub(super) fn check_reserved_id(&self, inode_id: InodeId) -> StateResult<()> {
-        if inode_id.0 > self.header.last_id || self.rows.get::<()>(get_inode_key(inode_id))?.is_some() {
+        if inode_id.0 > self.header.last_id
+            || self.rows.get::<()>(get_inode_key(inode_id))?.is_some()
+            || self.has_deleted_pieces(DataId(inode_id.0))?
+        {
             return Err(MetadataError::Invalid(format!("inode_id {inode_id} is not reserved, or is in use")).into());
         }
         Ok(())
@@ -186,6 +190,7 @@ impl State {
         if inode.link_count > 0 || self.is_in_use(inode_id) {
             self.preserve_seal(&mut inode, parent_id)?;
             self.follow_remaining_names(inode_id, &mut inode)?;
+            inode.is_uncharged = self.should_uncharge_inode(inode_id, &inode);
             self.put_inode(inode_id, &inode);
         } else {
             self.delete_inode(inode_id, &inode)?;

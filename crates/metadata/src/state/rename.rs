@@ -5,6 +5,7 @@ use epochfs_protocol::metadata::{EntryName, InodeId, MetadataError, RenameMode, 
 use super::inode::{Body, Inode};
 use super::namespace::check_removable;
 use super::permissions::{check_parent_change, check_sticky_bit};
+use super::quotas::Displaced;
 use super::{State, StateResult, require, split_failure};
 
 impl State {
@@ -31,7 +32,9 @@ impl State {
         self.begin_inode_change(source.parent_id, &source_parent)?;
         self.begin_inode_change(target.parent_id, &target_parent)?;
         self.begin_inode_change(moved_id, &moved)?;
-        self.check_quota_move(moved_id, &moved, source.parent_id, target.parent_id)?;
+        let displaced =
+            replaced_id.map(if mode == RenameMode::Exchange { Displaced::Exchanged } else { Displaced::Replaced });
+        self.check_quota_move(moved_id, &moved, source.parent_id, target.parent_id, displaced)?;
         let moving_user = user.filter(|_| source.parent_id != target.parent_id);
         let Some(replaced_id) = replaced_id else {
             check_parent_change(moving_user, &moved)?;
@@ -44,7 +47,8 @@ impl State {
         check_parent_change(moving_user, &moved)?;
         if mode == RenameMode::Exchange {
             check_parent_change(moving_user, &replaced)?;
-            self.check_quota_move(replaced_id, &replaced, target.parent_id, source.parent_id)?;
+            let displaced = Some(Displaced::Exchanged(moved_id));
+            self.check_quota_move(replaced_id, &replaced, target.parent_id, source.parent_id, displaced)?;
             self.check_not_ancestor(replaced_id, &replaced, source.parent_id)?;
             self.move_inode(replaced_id, replaced.clone(), target.parent_id, source, Some(&moved))?;
             return self.move_inode(moved_id, moved, source.parent_id, target, Some(&replaced));

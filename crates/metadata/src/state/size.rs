@@ -225,7 +225,6 @@ impl State {
         }
         if !is_grow_only || size > inode.size {
             if size < inode.size {
-                self.release_allocation(inode.get_data_mut()?, size..u64::MAX)?;
                 self.shrink_file(inode_id, &mut inode, session_id, size)?;
                 self.merge_shrink_demands(inode_id);
             }
@@ -257,6 +256,7 @@ impl State {
         let has_other_writer =
             !is_quiescent && file.iter_handles().any(|(holder_id, handle)| holder_id != session_id && handle.is_writer);
         let used_size = if has_other_writer { u64::MAX } else { inode.size };
+        self.release_allocation(inode.get_data_mut()?, size..u64::MAX)?;
         self.start_truncation(inode_id, inode, size, used_size, is_quiescent)
     }
 

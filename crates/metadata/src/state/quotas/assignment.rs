@@ -1,21 +1,24 @@
 //! Assigns each inode to the innermost quota above it, when a quota is set and when names change.
 //!
 //! Invariant: an entry has the quota that its directory passes on, unless it follows the cookie of that directory's
-//! recount. A file with names under several quotas has one of them.
+//! recount. A file with names under several quotas has one of them; see [`super::links`].
 
-use std::collections::BTreeMap;
-
-use epochfs_protocol::metadata::{FileCursor, InodeId, MetadataError, QuotaAccount};
+use epochfs_protocol::metadata::{InodeId, QuotaAccount};
 use epochfs_raft::StateError;
+use epochfs_types::FeatureVersion;
 
-use super::{Quota, Quotas, Scope, Usage, measure_inode};
+use super::{Quota, Quotas};
 use crate::state::inode::{Body, Inode};
 use crate::state::keys::RowKind;
-use crate::state::tree_scan::TreeScan;
-use crate::state::{State, StateResult, Topic, require, split_failure};
+use crate::state::{State, StateResult, Topic, split_failure};
 
 /// Entries that one commit assigns, in a few milliseconds. A smaller tree is thus counted in the commit that moves it.
-const RECOUNT_STEP_COUNT: usize = 1024;
+pub(super) const RECOUNT_STEP_COUNT: usize = 1024;
+/// The ancestors of this many quotas cost less than the search of a tree.
+const MAX_UNSEARCHED_QUOTA_COUNT: usize = 2;
+
+/// The results of [`State::find_enclosing_quota`] by directory. It is valid until a directory moves or gets a quota.
+pub(super) type QuotaCache = rustc_hash::FxHashMap<InodeId, Option<InodeId>>;
 
 impl State {
     /// Returns the quota that `directory` passes on to its entries. During a recount it can be outdated.
@@ -24,16 +27,27 @@ impl State {
     }
 
     /// Returns the innermost quota of `directory_id` or above it.
-    pub(super) fn find_enclosing_quota(&self, mut directory_id: InodeId) -> StateResult<Option<InodeId>> {
-        while self.has_quotas() && !self.quotas.quotas.contains_key(&directory_id) {
-            match self.find_inode(directory_id)? {
-                Some(Inode { body: Body::Directory { parent_id, .. }, .. }) if directory_id != InodeId::ROOT => {
-                    directory_id = parent_id
-                }
-                _ => return Ok(None),
+    pub(super) fn find_enclosing_quota(&self, directory_id: InodeId) -> StateResult<Option<InodeId>> {
+        if self.has_quotas() { self.resolve_quota(directory_id, &mut QuotaCache::default()) } else { Ok(None) }
+    }
+
+    /// Like [`Self::find_enclosing_quota`], but all calls with one `cache` read each directory at most once.
+    pub(super) fn resolve_quota(&self, mut id: InodeId, cache: &mut QuotaCache) -> StateResult<Option<InodeId>> {
+        let mut visited_ids = Vec::new();
+        let quota_id = loop {
+            if self.quotas.quotas.contains_key(&id) {
+                break Some(id);
+            } else if let Some(quota_id) = cache.get(&id) {
+                break *quota_id;
             }
-        }
-        Ok(self.has_quotas().then_some(directory_id))
+            visited_ids.push(id);
+            match self.find_inode(id)? {
+                Some(Inode { body: Body::Directory { parent_id, .. }, .. }) if id != InodeId::ROOT => id = parent_id,
+                _ => break None,
+            }
+        };
+        cache.extend(visited_ids.into_iter().map(|id| (id, quota_id)));
+        Ok(quota_id)
     }
 
     /// Returns the quotas of `directory_id` and above it, the innermost first.
@@ -56,64 +70,6 @@ impl State {
         self.recall_writers_credits(inode_id);
     }
 
-    /// Refuses a name in `parent_id` for a file that has a name under another quota.
-    pub(in crate::state) fn check_new_link(&self, file: &Inode, parent_id: InodeId) -> StateResult<()> {
-        if !self.has_quotas() || self.is_restoring() {
-            return Ok(());
-        }
-        let quota_id = file.parents.iter_ids().next().map_or(Ok(file.quota_id), |id| self.find_enclosing_quota(id))?;
-        require(quota_id == self.find_enclosing_quota(parent_id)?, MetadataError::CrossesQuota)
-    }
-
-    /// Call it for a file that has lost a name, which may have been its last one under its quota.
-    pub(in crate::state) fn follow_remaining_names(&mut self, inode_id: InodeId, file: &mut Inode) -> StateResult<()> {
-        if self.has_quotas() {
-            let quota_ids = file.parents.iter_ids().map(|id| self.find_enclosing_quota(id));
-            let quota_ids = quota_ids.collect::<StateResult<Vec<_>>>()?;
-            if let Some(quota_id) = quota_ids.first().filter(|_| !quota_ids.contains(&file.quota_id)) {
-                self.assign_quota(inode_id, file, *quota_id);
-            }
-        }
-        Ok(())
-    }
-
-    /// Refuses the move of `inode` if it exceeds a limit that it is not under yet. Only the start of a large tree counts.
-    pub(in crate::state) fn check_quota_move(
-        &self,
-        inode_id: InodeId,
-        inode: &Inode,
-        old_parent_id: InodeId,
-        new_parent_id: InodeId,
-    ) -> StateResult<()> {
-        if old_parent_id == new_parent_id {
-            return Ok(());
-        }
-        let (old_id, new_id) = (self.find_enclosing_quota(old_parent_id)?, self.find_enclosing_quota(new_parent_id)?);
-        require(old_id == new_id || inode.is_directory() || inode.link_count == 1, MetadataError::CrossesQuota)?;
-        let Some(quota_id) = new_id.filter(|_| old_id != new_id) else { return Ok(()) };
-        let mut inode_ids = vec![inode_id];
-        if inode.is_directory() {
-            let scan = TreeScan { root_id: inode_id, user: None, skips_removable_files: false };
-            let (entries, _) =
-                self.scan_tree(scan, FileCursor { directory_id: inode_id, cookie: 0 }, RECOUNT_STEP_COUNT)?;
-            inode_ids.extend(entries.into_iter().map(|entry| entry.inode_id));
-            inode_ids.sort_unstable();
-            inode_ids.dedup();
-        }
-        let (quotas, mut added) = (&self.quotas, BTreeMap::<Scope, Usage>::new());
-        let old_ids = Vec::from_iter(quotas.iter_chain(old_id).map(|(id, _)| id));
-        for inode_id in inode_ids {
-            let inode = self.read_inode(inode_id)?;
-            let scopes = quotas.iter_scopes(QuotaAccount { quota_id, user_id: inode.permissions.user_id });
-            for (scope, limits) in scopes.filter(|((id, _), _)| !old_ids.contains(id)) {
-                let usage = added.entry(scope).or_default();
-                usage.add_usage(measure_inode(&inode), 1);
-                require(limits.permits_growth(quotas.get_totals(scope).usage, *usage), MetadataError::QuotaExceeded)?;
-            }
-        }
-        Ok(())
-    }
-
     /// Stores `inode`, one of whose names has moved.
     pub(in crate::state) fn put_moved_inode(
         &mut self,
@@ -131,7 +87,7 @@ impl State {
         self.put_entry_of(new_parent_id, inode_id, inode)?;
         let may_contain_quota = inode.link_count > 2 || self.quotas.quotas.contains_key(&inode_id);
         if old_id != new_id && inode.is_directory() && may_contain_quota {
-            self.update_nested_quotas(old_id)
+            self.update_nested_quotas(old_id, inode_id)
         } else {
             Ok(())
         }
@@ -150,14 +106,45 @@ impl State {
     }
 
     fn put_entry_of(&mut self, parent_id: InodeId, inode_id: InodeId, inode: &mut Inode) -> StateResult<()> {
-        self.assign_quota(inode_id, inode, self.get_entry_quota(parent_id, &self.read_inode(parent_id)?));
+        let quota_id = self.get_entry_quota(parent_id, &self.read_inode(parent_id)?);
+        let quota_id = self.select_quota(inode, quota_id, &mut QuotaCache::default())?;
+        self.assign_quota(inode_id, inode, quota_id);
         self.put_inode(inode_id, inode);
         Ok(())
     }
 
-    /// Call it when another quota may enclose those directly within `parent_id`.
-    pub(super) fn update_nested_quotas(&mut self, parent_id: Option<InodeId>) -> StateResult<()> {
-        self.update_parents(self.list_nested_quotas(parent_id))
+    /// Call it when the tree of `root_id`, which was directly within the quota `parent_id`, has moved or got a quota.
+    pub(super) fn update_nested_quotas(&mut self, parent_id: Option<InodeId>, root_id: InodeId) -> StateResult<()> {
+        let sibling_ids = self.list_nested_quotas(parent_id);
+        // The siblings can be too many for one apply, and only those in the tree have changed.
+        let quota_ids = match sibling_ids.len() > MAX_UNSEARCHED_QUOTA_COUNT {
+            true if self.get_feature_version() >= FeatureVersion::V5 => {
+                self.search_quotas(root_id, sibling_ids.len())?
+            }
+            _ => None,
+        };
+        self.update_parents(quota_ids.unwrap_or(sibling_ids))
+    }
+
+    /// Returns the quota of `root_id` and the outermost ones below it, unless that takes over `remaining_count` entries.
+    fn search_quotas(&self, root_id: InodeId, mut remaining_count: usize) -> StateResult<Option<Vec<InodeId>>> {
+        let (mut quota_ids, mut inode_ids) = (Vec::new(), vec![root_id]);
+        while let Some(inode_id) = inode_ids.pop() {
+            let has_quota = self.quotas.quotas.contains_key(&inode_id);
+            quota_ids.extend(has_quota.then_some(inode_id));
+            if has_quota && inode_id != root_id {
+                continue;
+            }
+            let inode = self.read_inode(inode_id)?;
+            if inode.is_directory() && inode.link_count > 2 {
+                let Some(count) = remaining_count.checked_sub(inode.size as usize) else { return Ok(None) };
+                remaining_count = count;
+                let entries = self.scan_entries(inode_id, 0, inode_id, inode.size as usize)?.into_iter();
+                inode_ids
+                    .extend(entries.filter(|scanned| !scanned.entry.is_file).map(|scanned| scanned.entry.inode_id));
+            }
+        }
+        Ok(Some(quota_ids))
     }
 
     fn list_nested_quotas(&self, parent_id: Option<InodeId>) -> Vec<InodeId> {
@@ -165,9 +152,10 @@ impl State {
     }
 
     fn update_parents(&mut self, quota_ids: Vec<InodeId>) -> StateResult<()> {
+        let cache = &mut QuotaCache::default();
         for quota_id in quota_ids.into_iter().filter(|id| *id != InodeId::ROOT) {
             if let Body::Directory { parent_id, .. } = self.read_inode(quota_id)?.body {
-                self.set_quota_parent(quota_id, self.find_enclosing_quota(parent_id)?);
+                self.set_quota_parent(quota_id, self.resolve_quota(parent_id, cache)?);
             }
         }
         Ok(())
@@ -262,8 +250,10 @@ impl State {
         let quota_id = self.get_entry_quota(directory_id, &directory);
         let entries = self.scan_entries(directory_id, cookie, directory_id, max_entry_count)?;
         self.put_recount(directory_id, entries.get(max_entry_count - 1).map(|scanned| scanned.cookie));
+        let cache = &mut QuotaCache::default();
         for inode_id in entries.iter().map(|scanned| scanned.entry.inode_id) {
             let mut inode = self.read_inode(inode_id)?;
+            let quota_id = self.select_quota(&inode, quota_id, cache)?;
             if inode.quota_id != quota_id {
                 self.assign_quota(inode_id, &mut inode, quota_id);
                 self.put_inode(inode_id, &inode);

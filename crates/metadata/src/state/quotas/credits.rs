@@ -4,13 +4,14 @@
 //! refused only if the committed usage leaves no room for it, so credits never cause an early `EDQUOT`.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
-use epochfs_protocol::metadata::{CreditRequest, InodeId, MetadataError, Notification, QuotaAccount};
+use epochfs_protocol::metadata::{CreditRequest, InodeId, MetadataError, Notification, Operation, QuotaAccount};
 use epochfs_runtime::{Safeguard, is_safeguard_enabled, record_coverage};
 use epochfs_types::SessionId;
 use serde::{Deserialize, Serialize};
 
-use super::{Scope, Totals, get_account};
+use super::{Scope, Totals, Usage, get_account};
 use crate::state::inode::Inode;
 use crate::state::{Event, State, StateResult};
 
@@ -29,6 +30,27 @@ impl SessionCredits {
             (*account, Totals { credit_bytes, credit_count: 1, recalled_count, ..Totals::default() })
         })
     }
+}
+
+/// Credits for whose release a request can wait.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum CreditGroup {
+    /// Those of all sessions under a quota, for the files of one user or of all.
+    Scope(InodeId, Option<u32>),
+    /// Those of one session.
+    Session(SessionId, QuotaAccount),
+}
+
+/// How a request for credit or for an allocation relates to the present credits.
+#[derive(Clone, Debug)]
+pub struct CreditDemand {
+    pub account: QuotaAccount,
+    pub inode_id: InodeId,
+    pub range: Range<u64>,
+    /// The groups to which it adds credit. An allocation has none.
+    pub joined_groups: Vec<CreditGroup>,
+    /// The groups whose credits it recalls.
+    pub awaited_groups: Vec<CreditGroup>,
 }
 
 /// Whether some bytes fit into an account.
@@ -59,7 +81,7 @@ impl State {
     fn find_room(&self, account: QuotaAccount, needed_bytes: u64) -> Room {
         let (needed_bytes, mut share_bytes, mut held_scopes) =
             (i128::from(needed_bytes), i128::from(u64::MAX), Vec::new());
-        for (scope, limits) in self.quotas.iter_scopes(account) {
+        for (scope, limits) in self.iter_limits(account, Usage { bytes: needed_bytes, files: 0 }) {
             let Totals { usage, credit_bytes, credit_count, .. } = self.quotas.get_totals(scope);
             let limit_bytes = limits.bytes.map(i128::from);
             if limit_bytes.is_some_and(|limit| usage.bytes + needed_bytes > limit) {
@@ -98,6 +120,46 @@ impl State {
         let is_allocated =
             data.piece_count > 0 && self.find_allocation(data.contents.layout.data_id, &request.range)?.is_some();
         Ok(!request.is_append && (is_stored || is_allocated))
+    }
+
+    fn list_awaited_groups(&self, session_id: SessionId, account: QuotaAccount, needed_bytes: u64) -> Vec<CreditGroup> {
+        match self.find_room(account, needed_bytes) {
+            Room::Held(scopes) => scopes.into_iter().map(|(id, user_id)| CreditGroup::Scope(id, user_id)).collect(),
+            Room::Exceeded if self.has_credit(session_id, account) => vec![CreditGroup::Session(session_id, account)],
+            Room::Exceeded | Room::Available(_) => Vec::new(),
+        }
+    }
+
+    /// Returns `None` unless `operation` needs room under a quota.
+    pub fn find_credit_demand(
+        &self,
+        session_id: SessionId,
+        operation: &Operation,
+    ) -> StateResult<Option<CreditDemand>> {
+        match operation {
+            Operation::AcquireQuotaCredit(request) => {
+                let (account, inode_id, range) = (request.account, request.inode_id, request.range.clone());
+                let scopes = self.quotas.iter_scopes(account, Usage::default());
+                let groups = scopes.map(|((id, user_id), _)| CreditGroup::Scope(id, user_id));
+                let joined_groups = groups.chain([CreditGroup::Session(session_id, account)]).collect();
+                let mut awaited_groups = self.list_awaited_groups(session_id, account, range.end - range.start);
+                if !awaited_groups.is_empty() && self.is_overwrite(request)? {
+                    awaited_groups.clear();
+                }
+                Ok(Some(CreditDemand { account, inode_id, range, joined_groups, awaited_groups }))
+            }
+            Operation::Allocate(request) if self.has_quotas() => {
+                let (inode_id, range) = (request.inode_id, request.range.clone());
+                let Some(account) = get_account(&self.get_inode(inode_id)?) else { return Ok(None) };
+                let plan = self.plan_allocation(request)?;
+                let awaited_groups = match plan.sum_unwritten_bytes() - plan.replaced_bytes {
+                    0 => Vec::new(),
+                    added_bytes => self.list_awaited_groups(session_id, account, added_bytes),
+                };
+                Ok(Some(CreditDemand { account, inode_id, range, joined_groups: Vec::new(), awaited_groups }))
+            }
+            _ => Ok(None),
+        }
     }
 
     pub(in crate::state) fn acquire_credit(
@@ -158,7 +220,9 @@ impl State {
     pub(super) fn recall_credits(&mut self, scope: Scope) {
         let (quotas, totals) = (&self.quotas, self.quotas.get_totals(scope));
         if totals.recalled_count < totals.credit_count {
-            let is_in_scope = |account: &QuotaAccount| quotas.iter_scopes(*account).any(|(other, _)| other == scope);
+            let is_in_scope = |account: &QuotaAccount| {
+                quotas.iter_scopes(*account, Usage::default()).any(|(other, _)| other == scope)
+            };
             let holders = quotas
                 .credits
                 .iter()

@@ -5,6 +5,8 @@
 
 mod assignment;
 mod credits;
+mod links;
+mod moves;
 mod reports;
 mod reservations;
 
@@ -16,6 +18,8 @@ use epochfs_types::{FeatureVersion, SessionId};
 use serde::{Deserialize, Serialize};
 
 use self::credits::SessionCredits;
+pub use self::credits::{CreditDemand, CreditGroup};
+pub(super) use self::moves::Displaced;
 pub use self::reservations::plan_reservation;
 use super::inode::{Body, Inode};
 use super::keys::RowKind;
@@ -25,6 +29,8 @@ use crate::rows::Rows;
 const MAX_QUOTA_COUNT: usize = 100_000;
 /// It bounds the length of a quota's row, and of its record in a backup.
 const MAX_USER_LIMIT_COUNT: usize = 4096;
+/// A reservation covers one file for each part of this size.
+const RESERVED_BYTES_PER_FILE: u64 = 4096;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct Limits {
@@ -87,8 +93,8 @@ impl From<Usage> for Totals {
 impl Limits {
     /// Returns whether `used` may grow by `added`. What does not grow may be above its limit.
     fn permits_growth(self, used: Usage, added: Usage) -> bool {
-        (added.bytes == 0 || self.bytes.is_none_or(|limit| used.bytes + added.bytes <= limit.into()))
-            && (added.files == 0 || self.files.is_none_or(|limit| i128::from(used.files + added.files) <= limit.into()))
+        (added.bytes <= 0 || self.bytes.is_none_or(|limit| used.bytes + added.bytes <= limit.into()))
+            && (added.files <= 0 || self.files.is_none_or(|limit| i128::from(used.files + added.files) <= limit.into()))
     }
 }
 
@@ -132,14 +138,26 @@ impl Quotas {
         std::iter::successors(find_quota(quota_id), move |(_, quota)| find_quota(quota.parent_id))
     }
 
-    /// Returns each scope that includes `account`, with its limits.
+    /// Returns whether `outer_id` is `inner_id`, or encloses it.
+    fn encloses_quota(&self, outer_id: InodeId, inner_id: Option<InodeId>) -> bool {
+        self.iter_chain(inner_id).any(|(id, _)| id == outer_id)
+    }
+
+    /// Returns each scope that includes `account`, with its limits for a growth by `added`.
     ///
-    /// Other trees can exhaust the limits of an enclosing tree, so those do not apply within a reservation.
-    fn iter_scopes(&self, account: QuotaAccount) -> impl Iterator<Item = (Scope, Limits)> {
-        let mut is_reserved = false;
+    /// Other trees can exhaust the limits of an enclosing tree, so those do not apply if a reservation covers `added`.
+    fn iter_scopes(&self, account: QuotaAccount, added: Usage) -> impl Iterator<Item = (Scope, Limits)> {
+        let (mut covers_bytes, mut covers_files) = (false, false);
         self.iter_chain(Some(account.quota_id)).flat_map(move |(id, quota)| {
-            let tree_limits = if is_reserved { Limits::default() } else { quota.tree_limits };
-            is_reserved |= quota.reserved_bytes > 0 && self.get_unused_bytes(id, quota.reserved_bytes) > 0;
+            let Limits { bytes, files } = quota.tree_limits;
+            let tree_limits = Limits { bytes: bytes.filter(|_| !covers_bytes), files: files.filter(|_| !covers_files) };
+            if quota.reserved_bytes > 0
+                && let unused_bytes @ 1.. = self.get_unused_bytes(id, quota.reserved_bytes)
+            {
+                let files = Some(quota.reserved_bytes.div_ceil(RESERVED_BYTES_PER_FILE));
+                covers_bytes |= added.bytes <= unused_bytes.into();
+                covers_files |= Limits { bytes: None, files }.permits_growth(self.get_totals((id, None)).usage, added);
+            }
             let user_limits = quota.user_limits.get(&account.user_id).copied().unwrap_or_default();
             [((id, None), tree_limits), ((id, Some(account.user_id)), user_limits)]
         })
@@ -165,7 +183,7 @@ impl Quotas {
     }
 
     fn add_inode(&mut self, inode: &Inode, sign: i8) {
-        let Some(account) = get_account(inode) else { return };
+        let Some(account) = get_account(inode).filter(|_| !inode.is_uncharged) else { return };
         let usage = measure_inode(inode);
         self.accounts.entry(account).or_default().add_usage(usage, sign);
         self.changed_accounts.insert(account);
@@ -286,11 +304,33 @@ impl State {
         }
     }
 
+    /// Returns whether `inode` is deleted and closed, and so stays only for a retention lease. It then counts nowhere.
+    pub(super) fn should_uncharge_inode(&self, inode_id: InodeId, inode: &Inode) -> bool {
+        inode.link_count == 0
+            && inode.quota_id.is_some()
+            && !self.open_files.contains_key(&inode_id)
+            && self.get_feature_version() >= FeatureVersion::V5
+    }
+
+    /// Call it when a file without a name gets its first handle, or loses its last one.
+    pub(super) fn update_inode_charge(&mut self, inode_id: InodeId, inode: &Inode) {
+        let is_uncharged = self.should_uncharge_inode(inode_id, inode);
+        if is_uncharged != inode.is_uncharged {
+            self.put_inode(inode_id, &Inode { is_uncharged, ..inode.clone() });
+        }
+    }
+
+    /// Like [`Quotas::iter_scopes`]. Before feature version 5, one unused byte of a reservation covers any growth.
+    fn iter_limits(&self, account: QuotaAccount, added: Usage) -> impl Iterator<Item = (Scope, Limits)> {
+        let added = if self.get_feature_version() >= FeatureVersion::V5 { added } else { Usage::default() };
+        self.quotas.iter_scopes(account, added)
+    }
+
     /// Refuses a new inode of `user_id` beyond a limit of `quota_id`.
     pub(super) fn check_new_inode(&self, quota_id: Option<InodeId>, user_id: u32) -> StateResult<()> {
         let Some(quota_id) = quota_id.filter(|_| !self.is_restoring()) else { return Ok(()) };
         let (quotas, added) = (&self.quotas, Usage { bytes: 0, files: 1 });
-        let mut scopes = quotas.iter_scopes(QuotaAccount { quota_id, user_id });
+        let mut scopes = self.iter_limits(QuotaAccount { quota_id, user_id }, added);
         let fits = scopes.all(|(scope, limits)| {
             limits.files.is_none() || limits.permits_growth(quotas.get_totals(scope).usage, added)
         });
@@ -332,7 +372,7 @@ impl State {
         self.put_quota(directory_id, Quota { reserved_bytes, ..quota });
         if is_new {
             self.quotas.add_earlier_credits(directory_id);
-            self.update_nested_quotas(parent_id)?;
+            self.update_nested_quotas(parent_id, directory_id)?;
             self.start_recount(directory_id);
         }
         self.recall_credits((directory_id, changes.user_id.filter(|_| changes.reserved_bytes.is_none())));

@@ -2,7 +2,7 @@
 
 use epochfs_protocol::metadata::{GetQuota, InodeId, ListedQuota, QuotaAccount, QuotaReport, QuotaUsage};
 
-use super::{Limits, Quotas, Scope};
+use super::{Limits, Quotas, Scope, Usage};
 use crate::state::queries::MAX_SHOWN_PATH_BYTES;
 use crate::state::{State, StateResult};
 
@@ -32,7 +32,7 @@ impl State {
         let (inode, quotas) = (self.get_inode(inode_id)?, &self.quotas);
         let quota_id = if inode.is_directory() { self.find_enclosing_quota(inode_id)? } else { inode.quota_id };
         let Some((quota_id, quota)) = quotas.iter_chain(quota_id).next() else { return Ok(None) };
-        let scopes = quotas.iter_scopes(QuotaAccount { quota_id, user_id });
+        let scopes = quotas.iter_scopes(QuotaAccount { quota_id, user_id }, Usage::default());
         let usages = Vec::from_iter(scopes.map(|(scope, limits)| quotas.describe_scope(scope, limits)));
         let find_tightest = |select_fields: fn(&QuotaUsage) -> (u64, Option<u64>)| {
             let fields = usages.iter().map(select_fields);

@@ -202,3 +202,51 @@ fn trim_of_an_empty_file_keeps_its_allocation_from_version_5() {
         assert_eq!(fixture.get_attributes(handle.inode_id).allocation.unwritten_bytes, expected_bytes);
     }
 }
+
+/// Gives the file `piece_count` disjoint pieces of one byte.
+fn allocate_pieces(fixture: &mut Fixture, handle: TestHandle, piece_count: u64) {
+    let (inode_id, data_id) = (handle.inode_id, handle.opened.attributes.contents.unwrap().layout.data_id);
+    let grant = Some(SpaceGrant { is_reserved: false, data_id, bytes: 1, group_count: GROUP_COUNT });
+    let changes = Vec::from_iter((0..piece_count).map(|index| {
+        let range = 2 * index..2 * index + 1;
+        let request = Allocate { inode_id, range, stored_ranges: Vec::new(), data_id, grant, is_zeroed: false };
+        let request = fixture.build_request(handle.session_id, Operation::Allocate(request.into()));
+        Change::Mutate { request, end_offset: None }
+    }));
+    assert!(fixture.apply_all(changes).iter().all(Result::is_ok));
+}
+
+#[test]
+fn deletion_and_truncation_to_zero_remove_many_pieces_in_steps() {
+    for is_unlinked in [false, true] {
+        let mut fixture = Fixture::new();
+        let handle = open_new_file(&mut fixture);
+        let TestHandle { session_id, inode_id, .. } = handle;
+        let resize = |size| Operation::Resize { inode_id, size, is_grow_only: false, commit: None };
+        fixture.mutate(session_id, resize(5000)).unwrap();
+        allocate_pieces(&mut fixture, handle, 2500);
+        commit_span(&mut fixture, handle, 0..100);
+        let unlink = Operation::Unlink(build_entry(InodeId::ROOT, "file"), None);
+        fixture.mutate(session_id, if is_unlinked { unlink } else { resize(0) }).unwrap();
+        fixture.close_file(handle, None);
+        assert_eq!(list_unreported_writes(&fixture), []);
+        let mut reserved_bytes = Vec::new();
+        while fixture.state.has_deleted_allocations().unwrap() {
+            reserved_bytes.push(get_group_bytes(&fixture).unwrap().iter().sum::<u64>());
+            fixture.apply(Change::ReleaseDeletedPieces).unwrap();
+        }
+        assert_eq!((reserved_bytes, get_group_bytes(&fixture)), (vec![2500, 1476, 452], None));
+    }
+}
+
+/// An expected failure: only the deletion of whole contents leaves their pieces to later commits.
+#[test]
+#[should_panic(expected = "one apply has removed")]
+fn hole_punch_removes_a_bounded_number_of_pieces() {
+    let mut fixture = Fixture::new();
+    let handle = open_new_file(&mut fixture);
+    allocate_pieces(&mut fixture, handle, 2500);
+    fixture.mutate(handle.session_id, Operation::Deallocate { inode_id: handle.inode_id, range: 1..5000 }).unwrap();
+    let removed_count = 2500 - get_group_bytes(&fixture).unwrap().iter().sum::<u64>();
+    assert!(removed_count <= 1024, "one apply has removed {removed_count} pieces");
+}

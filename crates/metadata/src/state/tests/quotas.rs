@@ -33,6 +33,10 @@ impl Namespace {
         self.mutate(Operation::Rename { source, target, mode, user: None, replaced_id: None })
     }
 
+    fn get_rename_error(&mut self, source: &str, target: &str, mode: RenameMode) -> Option<MetadataError> {
+        self.try_rename(self.get_entry(source), self.get_entry(target), mode).err()
+    }
+
     fn finish_recounts(&mut self) {
         while self.fixture.state.has_recounts() {
             self.fixture.apply(Change::CountQuotas).unwrap();
@@ -184,6 +188,116 @@ fn others_cannot_take_a_reservation_through_an_enclosing_limit() {
 }
 
 #[test]
+fn reservation_lifts_the_enclosing_limits_only_for_what_it_covers() {
+    let mut namespace = Namespace::new(FeatureVersion::LATEST);
+    let [outer_id, tree_id] = namespace.create_paths(["/outer/", "/outer/tree/"]);
+    namespace.set_quota(outer_id, QuotaChanges { files: Some(QuotaLimit::AtMost(1)), ..limit_bytes(100) });
+    namespace.set_quota(tree_id, QuotaChanges { reserved_bytes: Some(5000), ..Default::default() });
+    let handle = namespace.open_path("/outer/tree/file", Access::Write).unwrap();
+    assert_eq!(namespace.acquire_credit(handle, 0..5001), Err(MetadataError::QuotaExceeded));
+    for (size, expected) in [(5001, Some(MetadataError::QuotaExceeded)), (4000, None)] {
+        namespace.write_file("/moved", size);
+        assert_eq!(namespace.get_rename_error("/moved", "/outer/tree/moved", RenameMode::Replace), expected);
+    }
+    assert_eq!(namespace.acquire_credit(handle, 0..1000), Ok(1000));
+    assert_eq!(namespace.open_path("/outer/tree/third", Access::Write).err(), Some(MetadataError::QuotaExceeded));
+}
+
+#[test]
+fn file_counts_while_it_has_a_name_under_its_quota() {
+    let mut namespace = Namespace::new(FeatureVersion::LATEST);
+    let [tree_id, other_id, ..] = namespace.create_paths(["/tree/", "/other/", "/tree/copy/", "/third/"]);
+    [tree_id, other_id].into_iter().for_each(|id| namespace.set_quota(id, limit_bytes(100)));
+    let file_id = namespace.write_file("/tree/file", 80);
+    namespace.link(file_id, "/tree/copy/file");
+    let error = namespace.get_rename_error("/tree/copy", "/other/copy", RenameMode::Replace);
+    assert_eq!(error, Some(MetadataError::CrossesQuota));
+    namespace.rename("/tree/copy", "/copy");
+    namespace.rename("/copy/file", "/third/file");
+    assert_eq!(namespace.get_usage(tree_id), (80, 1));
+    namespace.rename("/third", "/tree/third");
+    namespace.rename("/tree/third", "/third");
+    let third_id = namespace.resolve_path("/third").unwrap();
+    namespace.set_quota(third_id, limit_bytes(100));
+    namespace.link(file_id, "/third/link");
+    assert_eq!([tree_id, third_id].map(|id| namespace.get_usage(id)), [(80, 1), (0, 0)]);
+    namespace.mutate(Operation::Unlink(namespace.get_entry("/tree/file"), None)).unwrap();
+    assert_eq!([tree_id, third_id].map(|id| namespace.get_usage(id)), [(0, 0), (80, 1)]);
+}
+
+#[test]
+fn name_that_the_inode_does_not_record_keeps_its_quota() {
+    let mut namespace = Namespace::new(FeatureVersion::LATEST);
+    let [tree_id, _] = namespace.create_paths(["/tree/", "/tree/copies/"]);
+    namespace.set_quota(tree_id, limit_bytes(100));
+    let file_id = namespace.write_file("/tree/copies/file", 80);
+    for index in 0..63 {
+        namespace.create_paths([&format!("/tree/copies/{index}/")]);
+        namespace.link(file_id, &format!("/tree/copies/{index}/file"));
+    }
+    namespace.link(file_id, "/tree/file");
+    namespace.rename("/tree/copies", "/copies");
+    assert_eq!(namespace.get_usage(tree_id), (80, 1));
+}
+
+#[test]
+fn rename_subtracts_what_it_deletes_or_exchanges() {
+    let mut namespace = Namespace::new(FeatureVersion::LATEST);
+    let [tree_id] = namespace.create_paths(["/tree/"]);
+    namespace.set_quota(tree_id, QuotaChanges { files: Some(QuotaLimit::AtMost(1)), ..limit_bytes(100) });
+    namespace.write_file("/tree/state", 90);
+    for mode in [RenameMode::Replace, RenameMode::Exchange] {
+        for (size, expected) in [(101, Some(MetadataError::QuotaExceeded)), (100, None)] {
+            namespace.write_file("/new", size);
+            assert_eq!(namespace.get_rename_error("/new", "/tree/state", mode), expected);
+        }
+    }
+    assert_eq!(namespace.get_rename_error("/tree/state", "/new", RenameMode::Exchange), None);
+    assert_eq!(namespace.get_usage(tree_id), (100, 1));
+    namespace.open_path("/tree/state", Access::Read).unwrap();
+    let error = namespace.get_rename_error("/new", "/tree/state", RenameMode::Replace);
+    assert_eq!(error, Some(MetadataError::QuotaExceeded), "an open file counts until its close");
+}
+
+#[test]
+fn retained_file_counts_only_while_it_has_a_handle() {
+    let mut namespace = Namespace::new(FeatureVersion::LATEST);
+    let [tree_id] = namespace.create_paths(["/tree/"]);
+    namespace.set_quota(tree_id, limit_bytes(100));
+    let inode_id = namespace.write_file("/tree/file", 80);
+    namespace.mutate(Operation::AcquireRetentionLease(tree_id)).unwrap();
+    namespace.mutate(Operation::Unlink(namespace.get_entry("/tree/file"), None)).unwrap();
+    assert_eq!(namespace.get_usage(tree_id), (0, 0));
+    for access in [Access::Read, Access::Write] {
+        let Ok(Outcome::Opened(opened)) = namespace.mutate(Operation::Open { inode_id, access }) else {
+            panic!("expected a handle of the retained file")
+        };
+        assert_eq!(namespace.get_usage(tree_id), (80, 1));
+        namespace.fixture.close_file(TestHandle { session_id: namespace.session_id, inode_id, opened }, None);
+        assert_eq!(namespace.get_usage(tree_id), (0, 0));
+    }
+    namespace.mutate(Operation::ReturnRetentionLease(tree_id, None)).unwrap();
+    assert_eq!((namespace.get_usage(tree_id), namespace.get_inode_count()), ((0, 0), 2));
+}
+
+#[test]
+fn change_of_a_small_tree_reads_no_sibling_quota() {
+    let mut namespace = Namespace::new(FeatureVersion::LATEST);
+    let [outer_id, tree_id, _, inner_id] =
+        namespace.create_paths(["/o/", "/o/tree/", "/o/tree/a/", "/o/tree/a/inner/"]);
+    let sibling_ids = namespace.create_paths(["/o/1/", "/o/2/", "/o/3/"]);
+    [outer_id, inner_id].into_iter().chain(sibling_ids).for_each(|id| namespace.set_quota(id, limit_bytes(100)));
+    namespace.write_file("/o/tree/a/inner/file", 80);
+    // The apply fails if it reads one of these rows.
+    sibling_ids.into_iter().for_each(|id| namespace.fixture.state.rows.remove(keys::get_inode_key(id)));
+    namespace.rename("/o/tree", "/tree");
+    assert_eq!(namespace.get_usage(outer_id), (0, 3));
+    namespace.rename("/tree", "/o/tree");
+    namespace.set_quota(tree_id, limit_bytes(100));
+    assert_eq!([outer_id, tree_id].map(|id| namespace.get_usage(id)), [(80, 7), (80, 3)]);
+}
+
+#[test]
 fn count_of_a_large_tree_survives_renames_and_a_restore() {
     const FILE_COUNT: u64 = 2500;
     let mut namespace = Namespace::new(FeatureVersion::LATEST);
@@ -267,6 +381,7 @@ proptest! {
             for &quota_id in quota_ids.iter().filter(|id| namespace.fixture.state.get_committed_attributes(**id).is_ok()) {
                 let mut inodes = BTreeMap::new();
                 for (_, attributes) in namespace.list_tree(quota_id) {
+                    prop_assert!(attributes.quota_id.is_some(), "{:?} has a name under a quota", attributes);
                     inodes.entry(attributes.inode_id).or_insert((attributes, 0)).1 += 1;
                 }
                 // A file that had names on both sides before the quota or the move counts on one side.

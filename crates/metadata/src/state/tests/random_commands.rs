@@ -369,6 +369,7 @@ impl Generator {
                     None => Change::ReattachTree(root_id),
                 }
             }
+            5 if state.has_deleted_allocations().unwrap() => Change::ReleaseDeletedPieces,
             5 => Change::CountQuotas,
             6 => Change::RecordAccesses(vec![(self.draw_inode(&candidates.inode_ids), self.time)]),
             7 => {
