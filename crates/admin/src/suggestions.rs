@@ -3,8 +3,8 @@
 use std::path::Path;
 
 /// The commands that need the operator's configuration file.
-const ADMINISTRATIVE_COMMANDS: &str =
-    "backup client coding credential discard-lost-data locate member migration restore server status upgrade verify";
+const ADMINISTRATIVE_COMMANDS: &str = "backup client coding credential discard-lost-data disk locate member migration \
+                                       restore server status upgrade verify";
 const COMMAND_PREFIX: &str = "`epochfs ";
 
 /// The option that selects the cluster in a suggested command. The default is for a cluster that needs none.
@@ -46,6 +46,7 @@ mod tests {
         let (option, text) = (ConfigOption::new(Path::new("/a b.toml")), "Run `epochfs init`, then `epochfs status`.");
         assert_eq!(option.complete_commands(text), "Run `epochfs init`, then `epochfs --config '/a b.toml' status`.");
         assert_eq!(ConfigOption::default().complete_commands(text), text);
+        assert_eq!(option.complete_commands("`epochfs disk list`"), "`epochfs --config '/a b.toml' disk list`");
         assert_eq!(ConfigOption::default().format_removal_command("-a;b"), "epochfs server remove -- '-a;b'");
     }
 }

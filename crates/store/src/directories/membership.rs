@@ -264,7 +264,7 @@ pub(crate) async fn reopen_missing_directories<M: GroupMetadata>(
 ) -> Result<Infallible, StoreError> {
     let is_missing =
         |directory: &Arc<Directory>| directory.get_live_bytes() > 0 && directory.get_disk().is_placeholder();
-    let mut directories = Vec::from_iter(shared.log.files.directories.iter().cloned().filter(is_missing));
+    let mut directories = Vec::from_iter(shared.log.files.directories.iter().filter(|item| is_missing(item)).cloned());
     while !directories.is_empty() && options.disk_opener.is_some() {
         sleep(REOPEN_INTERVAL).await;
         let _guard = membership_mutex.lock().await;
