@@ -16,7 +16,8 @@ A truncation must finish once it is committed, so it cannot expire. It now deman
 A mount's calls are unchanged: it answers a killed caller only when the call is settled.
 
 **Tests.** `cancelled_shared_write_keeps_a_later_write_of_another_client`, which was an expected failure before `7f6d7294` removed it,
-`cancelled_truncation_keeps_a_later_write_of_another_client`, and the scenario `dropped_calls_before_later_writes`.
+and the scenario `dropped_calls_before_later_writes`. A test of real clients that dropped truncations at 40 different times passed without the fix
+too, and was removed: the leader's fence must also be late.
 
 **Cost.** It affects only unbuffered writes of the library, and was not measured.
 

@@ -227,6 +227,10 @@ pub enum Safeguard {
     AppendToken,
     /// A change of a shared file's size holds the append lock, and fences the appends that are on their way.
     ResizeLock,
+    /// A primary refuses a shared write after its deadline, until which the drop of its future blocks.
+    WriteDeadline,
+    /// A truncation whose future can be dropped holds the exclusive lease.
+    DroppedTruncationLease,
     /// A restarted member of a service waits for missing members that may have the only current log.
     MemberWait,
     /// A leader notices without a new entry that its commits no longer need the witness.

@@ -90,6 +90,8 @@ pub const SAFEGUARDS: &[Safeguard] = &[
     Safeguard::StripeEndSave,
     Safeguard::AppendToken,
     Safeguard::ResizeLock,
+    Safeguard::WriteDeadline,
+    Safeguard::DroppedTruncationLease,
     Safeguard::MemberWait,
     Safeguard::MemberIncarnation,
     Safeguard::HolderCheck,

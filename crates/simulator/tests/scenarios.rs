@@ -46,6 +46,16 @@ fn unordered_append_is_detected() {
 }
 
 #[test]
+fn late_dropped_write_is_detected() {
+    require_detection(Safeguard::WriteDeadline, "dropped_calls_before_later_writes");
+}
+
+#[test]
+fn late_dropped_truncation_is_detected() {
+    require_detection(Safeguard::DroppedTruncationLease, "dropped_calls_before_later_writes");
+}
+
+#[test]
 fn missing_session_fence_is_detected() {
     require_detection(Safeguard::SessionFence, "buffered_shared_writes");
 }

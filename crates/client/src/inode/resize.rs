@@ -23,7 +23,8 @@ impl Inode {
     /// Sets the size. With `is_grow_only`, a larger size is kept. `known_error_count` is for [`Self::check_hole`].
     pub async fn resize(self: &Arc<Self>, size: u64, is_grow_only: bool, known_error_count: u64) -> Result<(), Error> {
         // Only the exclusive lease keeps a committed truncation from cutting the writes that follow a drop.
-        let needs_lease_demands = !is_grow_only && self.must_order_dropped_call();
+        let needs_lease_demands =
+            !is_grow_only && self.must_order_dropped_call() && is_safeguard_enabled(Safeguard::DroppedTruncationLease);
         if !self.uses_session_lease()
             && !needs_lease_demands
             && self.resize_under_handle_leases(size, is_grow_only, known_error_count).boxed().await?

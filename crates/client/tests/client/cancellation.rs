@@ -224,30 +224,6 @@ fn attributes_include_a_cancelled_append() {
 }
 
 #[test]
-fn cancelled_truncation_keeps_a_later_write_of_another_client() {
-    run_with_cluster(async |cluster| {
-        for round in 0..4 * ROUND_COUNT as u64 {
-            let files = open_on_new_clients(cluster, 2).await;
-            // An append ends the buffering without a demand for a lease.
-            files[0].append("first".into()).await.unwrap();
-            let mut call = files[0].set_size(1).boxed();
-            let start_time = std::time::Instant::now();
-            // A timer's resolution would miss the time between the commit and the truncation on the servers.
-            while start_time.elapsed() < Duration::from_micros(100 * round) && futures::poll!(&mut call).is_pending() {
-                tokio::task::yield_now().await;
-            }
-            drop(call);
-            files[1].write(0, "later".into()).await.unwrap();
-            files[0].sync().await.unwrap();
-            assert_eq!(read_all(&files[1]).await.get(..5), Some(&b"later"[..]), "round {round}");
-            for file in files {
-                file.close().await.unwrap();
-            }
-        }
-    });
-}
-
-#[test]
 fn cancelled_shared_write_precedes_a_write_after_the_next_sync() {
     run_with_cluster(async |cluster| {
         let [file, other_file] = &open_unbuffered(cluster, 2).await[..] else { unreachable!() };

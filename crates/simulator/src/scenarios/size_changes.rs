@@ -215,7 +215,13 @@ pub(super) async fn dropped_calls_before_later_writes(injector: Arc<Injector>) {
             drop_call.await;
             sleep(Duration::from_secs(1)).await;
         });
-        futures::join!(delay_requests, write_later);
+        // A committed truncation then reaches neither the other client nor the servers.
+        let delay_truncation = async {
+            sleep(world.draw_value(Duration::ZERO..=delay)).await;
+            let (members, receivers) = (cluster.list_nodes(&[NodeKind::Metadata]), [&servers, &nodes[1..]].concat());
+            injector.block_messages(&members, &receivers, sleep(DROP_DURATION + Duration::from_secs(1))).await;
+        };
+        futures::join!(delay_requests, delay_truncation, write_later);
         files[0].run_call(|file| async move { file.sync().await }).await.expect("no write is lost");
         let reply = run_call(1, Call::Read(WRITE_BYTES)).await;
         assert_eq!(

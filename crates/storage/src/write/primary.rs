@@ -191,7 +191,9 @@ impl Writer {
 
     /// The group must stay locked until `write` has its version, so that every write after the deadline gets a higher one.
     fn check_deadline(&self, write: &Write) -> Result<(), Refusal> {
-        let Some(deadline) = write.deadline else { return Ok(()) };
+        let Some(deadline) = write.deadline.filter(|_| is_safeguard_enabled(Safeguard::WriteDeadline)) else {
+            return Ok(());
+        };
         let now = ServerTime { clock_id: self.clock_id, boot_time: get_boot_time() };
         if deadline.clock_id == now.clock_id && now.boot_time < deadline.boot_time {
             return Ok(());
