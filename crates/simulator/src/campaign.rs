@@ -149,6 +149,10 @@ pub const SAFEGUARDS: &[Safeguard] = &[
     Safeguard::GarbageBeforeNoSpace,
     Safeguard::ConversionRoom,
     Safeguard::DrainReservation,
+    Safeguard::RebuildWithoutCopies,
+    Safeguard::CopyReservationCheck,
+    Safeguard::MoveWaitsForSpare,
+    Safeguard::RebuildBeforeConversion,
     Safeguard::RefusedGroupReturn,
 ];
 

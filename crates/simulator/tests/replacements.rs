@@ -59,3 +59,18 @@ fn enospc_beside_uncommitted_fragments_is_detected() {
 fn missing_priority_is_detected() {
     require_failure(Safeguard::PriorityGate, "high_priority_beside_other_writers", "no priority");
 }
+
+#[test]
+fn reservation_of_copies_that_do_not_fit_is_detected() {
+    require_failure(Safeguard::CopyReservationCheck, "larger_servers_in_a_pool_of_fragments", "lacks space");
+}
+
+#[test]
+fn conversion_in_the_repair_reserve_is_detected() {
+    require_failure(Safeguard::RebuildBeforeConversion, "two_failures_during_a_requested_conversion", "lacks space");
+}
+
+#[test]
+fn conversion_beside_a_spare_that_is_down_is_detected() {
+    require_failure(Safeguard::MoveWaitsForSpare, "move_to_a_spare_that_is_down", "wrong redundancy");
+}

@@ -1,9 +1,10 @@
 //! Pools with spare failure domains, in which coded data reserves no copies.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use epochfs_protocol::admin::{ChangeServers, ServerChange, Status};
+use epochfs_protocol::admin::{ChangeServers, ServerChange, ServerStatus, Status};
 use epochfs_protocol::coding::SetCoding;
 use epochfs_types::MAX_WIDTH;
 use tokio::time::{sleep, timeout};
@@ -100,13 +101,14 @@ pub async fn two_failures_in_a_pool_of_fragments(injector: Arc<Injector>) {
     require_repair_of_two_servers(cluster, &["/archive"]).await;
 }
 
+fn is_repaired(Status { groups, coding, .. }: &Status) -> bool {
+    groups.degraded + coding.unreported_group_count == 0 && coding.degraded_bytes == 0
+}
+
 /// It removes `paths` and `/filler` before the two servers return.
 async fn require_repair_of_two_servers(cluster: &Cluster, paths: &[&str]) {
     let holds = fail_nodes(cluster, &cluster.draw_servers::<2>()).await;
     sleep(REPORT_TIME).await;
-    let is_repaired = |Status { groups, coding, .. }: &Status| {
-        groups.degraded + coding.unreported_group_count == 0 && coding.degraded_bytes == 0
-    };
     require_status(cluster, is_repaired, "the repair lacks space").await;
     for path in paths.iter().chain(&["/filler"]) {
         remove_file(cluster, path).await;
@@ -217,4 +219,57 @@ pub async fn pool_of_uncommitted_fragments(injector: Arc<Injector>) {
     }
     save_file(cluster, "/archive", chunk_count * 5 / 4).await;
     remove_file(cluster, "/archive").await;
+}
+
+/// Saves `/archive`, which has `percentage` of the space for three copies.
+async fn save_archive(cluster: &Cluster, percentage: u64) {
+    sleep(REPORT_TIME).await;
+    save_file(cluster, "/archive", count_available_chunks(cluster, percentage).await).await;
+    sleep(REPORT_TIME).await;
+}
+
+async fn require_write(cluster: &Cluster) {
+    let chunk_count = write_chunks(&cluster.draw_node(&[NodeKind::Client]), "/filler", 2).await;
+    assert_eq!(chunk_count, 2, "the pool lacks space for a write");
+}
+
+/// A server restarts with empty disks in a pool that has no room for three copies. Its fragments are rebuilt.
+pub async fn emptied_server_in_a_pool_of_fragments(injector: Arc<Injector>) {
+    let cluster = &injector.cluster;
+    save_archive(cluster, 180).await;
+    injector.erase_node(&cluster.draw_node(&[NodeKind::Storage])).await;
+    sleep(REPORT_TIME).await;
+    let is_replaced = |status: &Status| status.servers.len() == 12 && is_repaired(status);
+    require_status(cluster, is_replaced, "the repair lacks space").await;
+    require_write(cluster).await;
+    remove_file(cluster, "/archive").await;
+    remove_file(cluster, "/filler").await;
+}
+
+/// Two large servers make the repair reserve unaffordable. The others do not reserve copies that they have no room for.
+pub async fn larger_servers_in_a_pool_of_fragments(injector: Arc<Injector>) {
+    let cluster = &injector.cluster;
+    save_archive(cluster, 170).await;
+    for _ in 0..2 {
+        cluster.start_node(NodeKind::Storage).is_enlarged.store(true, Ordering::Relaxed);
+    }
+    sleep(2 * REPORT_TIME).await;
+    let servers = cluster.fetch_status().await.servers;
+    for ServerStatus { server, statistics, .. } in &servers {
+        let required_bytes = statistics.coding.reserved_bytes + statistics.coding.fragment_bytes;
+        assert!(required_bytes <= server.capacity_bytes, "{} lacks space for its reservations", server.name);
+    }
+    require_write(cluster).await;
+    require_repair_of_two_servers(cluster, &["/archive"]).await;
+}
+
+/// Clients fill the pool while a requested conversion is paused. Its copies do not take the space of the repair.
+pub async fn two_failures_during_a_requested_conversion(injector: Arc<Injector>) {
+    let cluster = &injector.cluster;
+    save_archive(cluster, 65).await;
+    set_migration_paused(&injector, true).await;
+    assert!(injector.operator.try_request_conversion().await, "the conversion was refused");
+    fill_pool(cluster).await;
+    require_repair_of_two_servers(cluster, &["/archive"]).await;
+    set_migration_paused(&injector, false).await;
 }

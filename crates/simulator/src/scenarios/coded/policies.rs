@@ -151,6 +151,24 @@ pub async fn move_to_a_full_spare(injector: Arc<Injector>) {
     check_range(cluster, "/archive/first", 0, &data).await;
 }
 
+/// The only server that can take a drained one's fragments is down for some time.
+pub async fn move_to_a_spare_that_is_down(injector: Arc<Injector>) {
+    let cluster = &injector.cluster;
+    let data = save_archive(cluster).await;
+    let [holder] = cluster.draw_servers();
+    set_migration_paused(&injector, true).await;
+    let spare = cluster.start_node(NodeKind::Storage);
+    sleep(REACTION_TIME).await;
+    start_drain(&injector, &holder).await;
+    let holds = fail_nodes(cluster, &[spare]).await;
+    set_migration_paused(&injector, false).await;
+    sleep(2 * REACTION_TIME).await;
+    drop(holds);
+    wait_until(|| holder.is_retired()).await;
+    require_coded_bytes(cluster, 2 * FILE_BYTES).await;
+    check_range(cluster, "/archive/first", 0, &data).await;
+}
+
 /// All files of the workloads have the policy.
 pub async fn random_faults_under_the_coded_policy(injector: Arc<Injector>) {
     keep_directory_coded(&injector.cluster, "/").await;
