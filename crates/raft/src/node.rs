@@ -38,8 +38,9 @@ pub const MAX_COMMAND_BYTES: usize = 4 << 20;
 pub enum RaftError {
     /// The directory is unreadable, corrupt, or in another format.
     #[error(
-        "cannot use the directory: {0}. If its file system is full, enlarge that. If it is damaged, empty it; \
-         the member then copies the others' state"
+        "cannot use the directory: {0}. If its file system is full, enlarge that. If it is damaged, and \
+         `epochfs member list` shows three other members as current, empty it; the member then copies their state. \
+         Otherwise keep it, because it may have the only copy of saved changes"
     )]
     Directory(#[from] std::io::Error),
     /// The directory is another member's, or a copy of it.

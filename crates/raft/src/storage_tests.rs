@@ -2,15 +2,17 @@
 
 use std::sync::Arc;
 
-use epochfs_runtime::DirectoryDisk;
+use epochfs_runtime::{DirectoryDisk, Disk, MemoryDisk, SECTOR_BYTES};
 use openraft::StorageError;
+use openraft::storage::RaftLogStorage;
 use openraft::testing::log::{StoreBuilder, Suite};
-use redb::ReadTransaction;
+use redb::{ReadTransaction, ReadableDatabase};
 use tempfile::TempDir;
 
 use crate::log::store::LogStore;
 use crate::state::store::StateStore;
-use crate::types::TypeConfig;
+use crate::storage::database::{open_database, read_record, write_record};
+use crate::types::{TypeConfig, Vote};
 use crate::{Changes, Options, StateError, StateMachine};
 
 struct EmptyState;
@@ -48,6 +50,44 @@ impl StoreBuilder<TypeConfig, LogStore, StateStore, TempDir> for Builder {
 #[tokio::test]
 async fn stores_pass_the_openraft_suite() {
     Suite::test_all(Builder).await.unwrap();
+}
+
+#[tokio::test]
+async fn log_opens_with_an_unreadable_sector_in_each_file_that_is_overwritten_in_place() {
+    let disk = MemoryDisk::new("disk", 64 << 20);
+    let mut log = LogStore::open(Arc::new(disk.clone()), "map", 1).await.unwrap();
+    log.save_vote(&Vote::new(3, 1)).await.unwrap();
+    log.record_shutdown().await.unwrap();
+    disk.open_file("raft-log.commit-count").unwrap().sync_data().unwrap();
+    for name in ["raft-log.journal", "raft-log.commit-count", "raft-log.header", "raft-identity", "raft-shutdown"] {
+        let torn_disk = disk.copy_after_power_loss(0);
+        torn_disk.make_unreadable(name, 0).unwrap();
+        let result = LogStore::open(Arc::new(torn_disk), "map", 1).await;
+        let mut log = result.unwrap_or_else(|error| panic!("{name}: {error}"));
+        assert_eq!(log.get_position().0, Some(Vote::new(3, 1)), "{name}");
+        log.save_vote(&Vote::new(4, 1)).await.unwrap();
+    }
+}
+
+#[test]
+fn database_opens_with_an_unreadable_page_of_its_last_commit() {
+    let disk = MemoryDisk::new("disk", 16 << 20);
+    let database = open_database(&disk, "database", 0).unwrap();
+    let [old_bytes, new_bytes] = [1, 2u64].map(|value| {
+        let transaction = database.begin_write().unwrap();
+        write_record(&transaction, "value", &value).unwrap();
+        transaction.commit().unwrap();
+        let file = disk.open_file("database").unwrap();
+        file.read_to_vec(0, file.get_length().unwrap() as usize).unwrap()
+    });
+    let pages = (0..).zip(old_bytes.chunks(SECTOR_BYTES).zip(new_bytes.chunks(SECTOR_BYTES))).skip(1);
+    let values = Vec::from_iter(pages.filter(|(_, (old, new))| old != new).map(|(page_index, _)| {
+        let torn_disk = disk.copy_after_power_loss(0);
+        torn_disk.make_unreadable("database", page_index).unwrap();
+        let database = open_database(&torn_disk, "database", 0).unwrap();
+        read_record::<u64>(&database.begin_read().unwrap(), "value").unwrap().unwrap()
+    }));
+    assert!(values.contains(&1), "no page makes the database return to its previous commit: values are {values:?}");
 }
 
 #[tokio::test]

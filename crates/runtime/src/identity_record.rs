@@ -30,9 +30,9 @@ pub struct IdentityRecord<'a> {
 impl IdentityRecord<'_> {
     /// Returns whether the record proves that a file has been replaced since [`Self::write_identities`].
     ///
-    /// A record that is missing, damaged or for other `file_names` proves nothing. Callers count a copy as a failed disk.
+    /// A record that is missing, unreadable, damaged or for other `file_names` proves nothing. Callers count a copy as a failed disk.
     pub fn is_copy(&self) -> io::Result<bool> {
-        let bytes = self.read_record()?;
+        let Ok(bytes) = self.read_record() else { return Ok(false) };
         let Some((identity, checksum)) = bytes.split_first_chunk() else { return Ok(false) };
         let recorded_identity = u128::from_le_bytes(*identity);
         let is_valid = checksum.is_empty() || bytes == self.encode_record(recorded_identity);
@@ -42,10 +42,15 @@ impl IdentityRecord<'_> {
     /// Durably makes the current files count as the originals.
     pub fn write_identities(&self) -> io::Result<()> {
         let bytes = self.encode_record(self.combine_identities()?);
-        if self.file_names.is_empty() || self.read_record().is_ok_and(|recorded_bytes| recorded_bytes == bytes) {
+        let recorded_bytes = self.read_record().ok();
+        if self.file_names.is_empty() || recorded_bytes.as_ref() == Some(&bytes) {
             return Ok(());
         }
         let file = self.disk.open_file(self.record_name)?;
+        if recorded_bytes.is_none() {
+            // A partial write of an unreadable sector would fail.
+            file.set_length(0)?;
+        }
         file.write_at(0, &mut [IoSlice::new(&bytes)])?;
         file.sync_data()?;
         self.disk.sync_directory()

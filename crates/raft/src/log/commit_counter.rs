@@ -10,7 +10,7 @@ use std::sync::Arc;
 use epochfs_runtime::{Disk, DiskFile, record_coverage};
 
 use crate::StateError;
-use crate::storage::database::{decode_record, encode_record};
+use crate::storage::database::{decode_record, encode_record, read_file_start};
 
 pub(crate) const FILE_SUFFIX: &str = ".commit-count";
 /// A count and its checksum.
@@ -25,7 +25,11 @@ impl CommitCounter {
     pub fn open(disk: &dyn Disk, name: &str, commit_count: u64) -> Result<Self, StateError> {
         let file = disk.open_file(&format!("{name}{FILE_SUFFIX}"))?;
         disk.sync_directory()?;
-        let bytes = file.read_to_vec(0, FILE_BYTES.min(file.get_length()? as usize))?;
+        let (bytes, is_readable) = read_file_start(&*file, FILE_BYTES)?;
+        if !is_readable {
+            // A partial write of an unreadable sector would fail.
+            file.set_length(0)?;
+        }
         let expected_count = decode_record(&bytes).map_or(0, u64::from_le_bytes);
         if commit_count < expected_count {
             record_coverage("raft: lost commit detected");

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use epochfs_runtime::{Disk, DiskFile, record_coverage};
 
 use crate::StateError;
-use crate::storage::database::{decode_record, encode_record};
+use crate::storage::database::{decode_record, encode_record, read_file_start};
 use crate::types::Entry;
 
 pub(crate) const FILE_SUFFIX: &str = ".journal";
@@ -33,7 +33,7 @@ impl LogJournal {
     pub fn open(disk: &dyn Disk, name: &str, commit_count: &mut u64) -> Result<Self, StateError> {
         let file = disk.open_file(&format!("{name}{FILE_SUFFIX}"))?;
         file.reload_from_disk()?;
-        let bytes = file.read_to_vec(0, FILE_BYTES.min(file.get_length()? as usize))?;
+        let (bytes, _) = read_file_start(&*file, FILE_BYTES)?;
         let mut journal = Self { file, end_offset: 0, entries: Vec::new() };
         while let Some((length, entries)) = read_record(&bytes, journal.end_offset, *commit_count + 1) {
             record_coverage("raft: journal record replayed");

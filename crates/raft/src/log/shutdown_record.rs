@@ -8,7 +8,7 @@ use std::io::IoSlice;
 use epochfs_runtime::{Disk, DiskFile};
 
 use crate::StateError;
-use crate::storage::database::{encode_record, has_file, remove_if_present};
+use crate::storage::database::{encode_record, has_file, read_file_start, remove_if_present};
 
 const FILE_NAME: &str = "raft-shutdown";
 
@@ -32,7 +32,7 @@ pub(crate) fn has_shutdown_record(disk: &dyn Disk, commit_count: u64) -> Result<
     }
     let file = disk.open_file(FILE_NAME)?;
     let expected = encode_contents(&*file, commit_count)?;
-    Ok(file.get_length()? == expected.len() as u64 && file.read_to_vec(0, expected.len())? == expected)
+    Ok(file.get_length()? == expected.len() as u64 && read_file_start(&*file, expected.len())?.0 == expected)
 }
 
 /// Removes the file, so that a copy that is restored in place gets another identity.

@@ -5,12 +5,14 @@
 
 use std::io::{self, IoSlice};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use epochfs_runtime::{DiskFile, record_coverage};
 use epochfs_types::compute_checksum;
 use parking_lot::Mutex;
 use redb::{BackendError, StorageBackend};
 
+use crate::storage::database::read_or_zero_sectors;
 use crate::storage::header_copy::HeaderCopy;
 
 /// redb transfers whole pages of this size, except for its header, which it reads only when it opens a file.
@@ -23,11 +25,13 @@ pub(crate) struct Backend {
     checksums: Mutex<Vec<Option<u32>>>,
     /// It is locked during each write of the header, and during each sync.
     header_copy: Mutex<Option<HeaderCopy>>,
+    /// Set while redb verifies its last commit, whose pages a power loss may have torn.
+    is_recovering: Arc<AtomicBool>,
 }
 
 impl Backend {
-    pub fn new(file: Arc<dyn DiskFile>, header_copy: Option<HeaderCopy>) -> Self {
-        Self { file, checksums: Mutex::default(), header_copy: Mutex::new(header_copy) }
+    pub fn new(file: Arc<dyn DiskFile>, header_copy: Option<HeaderCopy>, is_recovering: Arc<AtomicBool>) -> Self {
+        Self { file, checksums: Mutex::default(), header_copy: Mutex::new(header_copy), is_recovering }
     }
 
     /// Records the checksums of the pages in `data`, which starts at `offset`. Returns whether one has changed.
@@ -52,7 +56,11 @@ impl StorageBackend for Backend {
 
     /// After an error, redb sends no further request.
     fn read(&self, offset: u64, buffer: &mut [u8]) -> Result<(), BackendError> {
-        self.file.read_at(offset, buffer)?;
+        if offset > 0 && self.is_recovering.load(Ordering::SeqCst) {
+            read_or_zero_sectors(&*self.file, offset, buffer)?;
+        } else {
+            self.file.read_at(offset, buffer)?;
+        }
         if self.replace_checksums(offset, buffer) {
             record_coverage("raft: corrupt page detected");
             let message = format!("the {} bytes at offset {offset} of a database have a wrong checksum", buffer.len());

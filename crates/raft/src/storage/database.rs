@@ -1,8 +1,10 @@
 //! redb databases on a [`Disk`], and the encoding of this crate's own records.
 
 use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
-use epochfs_runtime::{Disk, run_blocking};
+use epochfs_runtime::{Disk, DiskFile, SECTOR_BYTES, record_coverage, run_blocking};
 use epochfs_types::compute_checksum;
 use redb::{Database, ReadTransaction, ReadableTable, TableError, WriteTransaction};
 use serde::Serialize;
@@ -24,15 +26,44 @@ pub(crate) fn remove_if_present(disk: &dyn Disk, name: &str) -> io::Result<()> {
     if has_file(disk, name)? { disk.remove_file(name) } else { Ok(()) }
 }
 
+/// Fills `buffer` from `offset`, with zeros for each unreadable sector. Returns whether all sectors were readable.
+///
+/// A power loss can leave a sector with an unsynced write unreadable. The caller's checksums then treat it as torn.
+pub(crate) fn read_or_zero_sectors(file: &dyn DiskFile, offset: u64, buffer: &mut [u8]) -> io::Result<bool> {
+    match file.read_at(offset, buffer) {
+        Err(error) if error.kind() != io::ErrorKind::UnexpectedEof => {}
+        result => return result.map(|()| true),
+    }
+    let mut is_readable = true;
+    for (sector_offset, sector) in (offset..).step_by(SECTOR_BYTES).zip(buffer.chunks_mut(SECTOR_BYTES)) {
+        if let Err(error) = file.read_at(sector_offset, sector) {
+            record_coverage("raft: unreadable sector skipped");
+            tracing::warn!(?file, sector_offset, %error, "treating an unreadable sector as a torn write");
+            sector.fill(0);
+            is_readable = false;
+        }
+    }
+    Ok(is_readable)
+}
+
+/// Returns up to `max_bytes` from the start of `file`, and the result of [`read_or_zero_sectors`].
+pub(crate) fn read_file_start(file: &dyn DiskFile, max_bytes: usize) -> io::Result<(Vec<u8>, bool)> {
+    let mut bytes = vec![0; max_bytes.min(file.get_length()? as usize)];
+    let is_readable = read_or_zero_sectors(file, 0, &mut bytes)?;
+    Ok((bytes, is_readable))
+}
+
 /// Opens the database in the file `name` and verifies its checksums. A missing one is created atomically.
 pub(crate) fn open_database(disk: &dyn Disk, name: &str, cache_size_bytes: usize) -> Result<Database, StateError> {
     let header_copy = HeaderCopy::open(disk, name)?;
+    let is_recovering = Arc::new(AtomicBool::new(false));
     let mut builder = Database::builder();
     builder.set_cache_size(cache_size_bytes);
     if !has_file(disk, name)? {
         let temporary_name = format!("{name}.new");
         remove_if_present(disk, &temporary_name)?;
-        let database = builder.create_with_backend(Backend::new(disk.open_file(&temporary_name)?, header_copy))?;
+        let database =
+            builder.create_with_backend(Backend::new(disk.open_file(&temporary_name)?, header_copy, is_recovering))?;
         disk.rename_file(&temporary_name, name)?;
         disk.sync_directory()?;
         return Ok(database);
@@ -42,7 +73,10 @@ pub(crate) fn open_database(disk: &dyn Disk, name: &str, cache_size_bytes: usize
     file.reload_from_disk()?;
     disk.sync_directory()?;
     header_copy.iter().try_for_each(|header_copy| header_copy.restore_header(&*file))?;
-    let result = builder.set_check_integrity_on_open(true).create_with_backend(Backend::new(file, header_copy));
+    is_recovering.store(true, Ordering::SeqCst);
+    let backend = Backend::new(file, header_copy, is_recovering.clone());
+    let result = builder.set_check_integrity_on_open(true).create_with_backend(backend);
+    is_recovering.store(false, Ordering::SeqCst);
     Ok(result.map_err(|error| format!("cannot open {name}: {error}"))?)
 }
 

@@ -52,7 +52,12 @@ impl HeaderCopy {
     /// Call it before `header` is written to the database. A crash may keep that write or not, so either copy is right.
     pub fn prepare_write(&mut self, header: &[u8]) -> io::Result<()> {
         if !self.is_original_dirty {
-            self.file.write_at(0, &mut [IoSlice::new(&encode_record(&header).map_err(io::Error::other)?)])?;
+            let record = encode_record(&header).map_err(io::Error::other)?;
+            if self.file.write_at(0, &mut [IoSlice::new(&record)]).is_err() {
+                // A partial write of a torn sector fails if that is unreadable.
+                self.file.set_length(0)?;
+                self.file.write_at(0, &mut [IoSlice::new(&record)])?;
+            }
             self.file.sync_data()?;
             self.is_original_dirty = true;
         }
