@@ -8,6 +8,7 @@ use epochfs_protocol::service::{FORWARDING_FLAG, GetMemberAddresses};
 use epochfs_protocol::{LeaderResponse, Method, NotLeader, Role};
 use epochfs_runtime::{Backoff, Task, get_random_u64, spawn_owned};
 use futures::StreamExt;
+use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 
@@ -20,8 +21,6 @@ const MAX_BACKOFF: Duration = Duration::from_secs(1);
 const SEARCH_DELAY: Duration = Duration::from_millis(300);
 /// Mean time between two attempts to connect to the members that have no connection.
 const STANDBY_CONNECT_INTERVAL: Duration = Duration::from_secs(30);
-/// Time between two queries of the members. A query also tests the direct path to the leader.
-const REFRESH_INTERVAL: Duration = Duration::from_secs(3);
 
 /// The result of a call, and the address to which it went.
 type Attempt<T> = (Result<LeaderResponse<T>, TransportError>, String);
@@ -29,9 +28,11 @@ type Attempt<T> = (Result<LeaderResponse<T>, TransportError>, String);
 struct Members {
     /// The configured addresses. They are kept because a member's own list can be outdated.
     initial_addresses: Vec<String>,
-    /// Those and the addresses that a member reported last, in the order in which they are tried.
+    /// Those and the addresses that members have reported, in the order in which they are tried.
     addresses: Vec<String>,
     leader_address: Option<String>,
+    /// Whether `leader_address` has answered a call as the leader. Only then is its list of the members current.
+    is_leader_confirmed: bool,
     /// The follower through which calls go, while the leader does not answer directly.
     forwarder_address: Option<String>,
     has_logged_empty_service: bool,
@@ -51,17 +52,25 @@ impl Members {
     }
 
     fn apply_redirect(&mut self, NotLeader { leader_address, member_addresses }: NotLeader) {
-        self.leader_address = leader_address;
-        self.update_addresses(member_addresses);
+        (self.leader_address, self.is_leader_confirmed) = (leader_address, false);
+        self.add_addresses(member_addresses);
     }
 
-    fn update_addresses(&mut self, mut member_addresses: Vec<String>) {
-        if !member_addresses.is_empty() {
+    /// It drops no address, because `member_addresses` can come from a former member, which knows no current one.
+    fn add_addresses(&mut self, mut member_addresses: Vec<String>) {
+        member_addresses.retain(|address| !self.addresses.contains(address));
+        self.addresses.splice(..0, member_addresses);
+    }
+
+    /// Applies the reply of the presumed leader at `address`. Returns whether it may still lead.
+    fn apply_leader_reply(&mut self, address: &String, reply: NotLeader) -> bool {
+        let may_lead = reply.leader_address.is_none() && reply.member_addresses.contains(address);
+        if may_lead && self.is_leader_confirmed && self.leader_address.as_ref() == Some(address) {
             self.addresses
-                .retain(|address| member_addresses.contains(address) || self.initial_addresses.contains(address));
-            member_addresses.retain(|address| !self.addresses.contains(address));
-            self.addresses.splice(..0, member_addresses);
+                .retain(|known| reply.member_addresses.contains(known) || self.initial_addresses.contains(known));
         }
+        self.add_addresses(reply.member_addresses);
+        may_lead
     }
 }
 
@@ -77,6 +86,8 @@ pub struct ServiceClient {
 impl ServiceClient {
     /// The channel of the connections to the members.
     pub const CHANNEL: u8 = 0;
+    /// Time between two queries of the members. A query also tests the direct path to the leader.
+    pub const REFRESH_INTERVAL: Duration = Duration::from_secs(3);
 
     /// Creates a client. One of `addresses` must belong to a member, which then reports the others.
     pub fn new(endpoint: Endpoint, addresses: Vec<String>) -> Self {
@@ -84,6 +95,7 @@ impl ServiceClient {
             initial_addresses: addresses.clone(),
             addresses,
             leader_address: None,
+            is_leader_confirmed: false,
             forwarder_address: None,
             has_logged_empty_service: false,
         };
@@ -109,23 +121,57 @@ impl ServiceClient {
 
     /// Learns new members, which the replies of a stable leader do not name, and ends forwarding when it is needless.
     async fn refresh_members(self) {
-        let query_member = async |address: &Option<String>| {
-            self.get_channel(address.as_ref()?).call(&GetMemberAddresses, REFRESH_INTERVAL).await.ok()
-        };
         loop {
-            let (leader_address, forwarder_address) = {
-                let members = self.members.lock();
-                (members.leader_address.clone(), members.forwarder_address.clone())
-            };
-            if let Some(reply) = query_member(&leader_address).await {
-                let mut members = self.members.lock();
-                members.update_addresses(reply.member_addresses);
-                members.forwarder_address.take_if(|address| Some(&*address) == forwarder_address.as_ref());
-            } else if let Some(mut reply) = query_member(&forwarder_address).await {
-                reply.leader_address = reply.leader_address.or(forwarder_address);
-                self.members.lock().apply_redirect(reply);
+            if !self.refresh_from_leader().await {
+                self.refresh_from_all_members().await;
             }
-            tokio::time::sleep(REFRESH_INTERVAL).await;
+            tokio::time::sleep(Self::REFRESH_INTERVAL).await;
+        }
+    }
+
+    async fn query_member(&self, address: &str) -> Option<NotLeader> {
+        self.get_channel(address).call(&GetMemberAddresses, Self::REFRESH_INTERVAL).await.ok()
+    }
+
+    /// Asks the presumed leader, or else the forwarder. Returns whether either has a current list.
+    async fn refresh_from_leader(&self) -> bool {
+        let (leader_address, forwarder_address) = {
+            let members = self.members.lock();
+            (members.leader_address.clone(), members.forwarder_address.clone())
+        };
+        if let Some(address) = &leader_address
+            && let Some(reply) = self.query_member(address).await
+        {
+            let mut members = self.members.lock();
+            members.forwarder_address.take_if(|address| Some(&*address) == forwarder_address.as_ref());
+            return members.apply_leader_reply(address, reply);
+        }
+        let Some(address) = forwarder_address else { return false };
+        let Some(mut reply) = self.query_member(&address).await else { return false };
+        reply.leader_address.get_or_insert(address);
+        self.members.lock().apply_redirect(reply);
+        true
+    }
+
+    /// Keeps an idle process informed after its leader has left. It adopts only a leader that has answered itself.
+    async fn refresh_from_all_members(&self) {
+        let (addresses, previous_leader_address) = {
+            let mut members = self.members.lock();
+            members.is_leader_confirmed = false;
+            (Vec::from_iter(members.list_addresses().cloned()), members.leader_address.clone())
+        };
+        let queries = addresses.iter().map(|address| async move {
+            let reply = self.query_member(address).await?;
+            self.members.lock().add_addresses(reply.member_addresses);
+            Some((address, reply.leader_address))
+        });
+        let answers = Vec::from_iter(join_all(Vec::from_iter(queries)).await.into_iter().flatten());
+        let mut named_addresses = answers.iter().filter_map(|(_, leader_address)| leader_address.as_ref());
+        let leader_address = named_addresses.find(|address| answers.contains(&(address, None)));
+        let mut members = self.members.lock();
+        if leader_address.is_some() && !members.is_leader_confirmed && members.leader_address == previous_leader_address
+        {
+            members.leader_address = leader_address.cloned();
         }
     }
 
@@ -251,7 +297,8 @@ impl ServiceClient {
             match attempt {
                 None => return permanent_error.map_or(Ok(None), Err),
                 Some((Ok(Ok(response)), address)) => {
-                    self.members.lock().leader_address = Some(address);
+                    let mut members = self.members.lock();
+                    (members.leader_address, members.is_leader_confirmed) = (Some(address), true);
                     return Ok(Some(response));
                 }
                 Some((Ok(Err(mut redirect)), address)) => {
@@ -293,7 +340,7 @@ impl ServiceClient {
                         return Err(error);
                     }
                     let mut members = self.members.lock();
-                    members.leader_address = Some(address);
+                    (members.leader_address, members.is_leader_confirmed) = (Some(address), false);
                     if !std::mem::replace(&mut members.has_logged_empty_service, true) {
                         tracing::warn!("waiting, because {error}");
                     }

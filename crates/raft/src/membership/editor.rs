@@ -1,18 +1,24 @@
 //! Lists and changes the members of a service.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use epochfs_protocol::LeaderResponse;
 use epochfs_protocol::raft::{ChangeMembers, MemberChangeError, MemberStatus};
 use epochfs_runtime::record_coverage;
+use epochfs_transport::ServiceClient;
 use openraft::{ChangeMembers as Edit, LogIdOptionExt};
+use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 use crate::member::Member;
 use crate::membership::probe::MemberProber;
 use crate::peer::messages::Description;
 use crate::types::{MemberId, MemberInfo};
+
+/// Time in which every running process has queried the members, also if one query was lost.
+const DISCOVERY_TIME: Duration = ServiceClient::REFRESH_INTERVAL.saturating_mul(2);
 
 /// `None` means that this member is no longer the leader.
 type ChangeResult<T> = Option<Result<T, MemberChangeError>>;
@@ -22,11 +28,13 @@ pub(crate) struct MembershipEditor {
     prober: Arc<MemberProber>,
     /// Held during a change of the members.
     change_lock: tokio::sync::Mutex<()>,
+    /// By address, the time at which this node, as the leader, first saw the member.
+    first_seen_times: Mutex<BTreeMap<String, Instant>>,
 }
 
 impl MembershipEditor {
     pub fn new(member: Arc<Member>, prober: Arc<MemberProber>) -> Self {
-        Self { member, prober, change_lock: Default::default() }
+        Self { member, prober, change_lock: Default::default(), first_seen_times: Default::default() }
     }
 
     pub async fn handle_list(&self) -> LeaderResponse<Vec<MemberStatus>> {
@@ -51,6 +59,7 @@ impl MembershipEditor {
     pub async fn maintain_members(&self) {
         let mut leadership = self.member.leadership.subscribe();
         while leadership.wait_for(Option::is_some).await.is_ok() {
+            self.record_member_addresses();
             sleep(self.member.options.get_silence_timeout()).await;
             if let Ok(_guard) = self.change_lock.try_lock()
                 && let Ok(term) = self.member.get_leader_term()
@@ -113,6 +122,7 @@ impl MembershipEditor {
             voters.insert(member_id);
         }
         if voters != membership.voter_ids().collect() {
+            self.wait_for_known_voter(&voters).await;
             if let Err(error) = self.check_majority(&voters).await {
                 return Some(Err(error));
             }
@@ -124,6 +134,30 @@ impl MembershipEditor {
             self.member.raft.change_membership(Edit::RemoveNodes(removed_ids), false).await.ok()?;
         }
         Some(Ok(()))
+    }
+
+    fn record_member_addresses(&self) {
+        let (addresses, mut times) = (self.member.get_not_leader().member_addresses, self.first_seen_times.lock());
+        times.retain(|address, _| addresses.contains(address));
+        addresses.into_iter().for_each(|address| _ = times.entry(address).or_insert_with(Instant::now));
+    }
+
+    /// Waits until running processes have had time to learn a reachable one of `voters`. The others may stop at once.
+    async fn wait_for_known_voter(&self, voters: &BTreeSet<MemberId>) {
+        self.record_member_addresses();
+        let membership = self.member.get_membership();
+        let reachable_nodes =
+            membership.nodes().filter(|(id, _)| voters.contains(id) && self.member.is_reachable(**id));
+        let get_remaining_time = |(_, node): (_, &MemberInfo)| {
+            let time = self.first_seen_times.lock().get(&node.address).copied();
+            let time = time.filter(|_| !self.member.options.initial_members.contains(&node.address));
+            time.map_or(Duration::ZERO, |time| DISCOVERY_TIME.saturating_sub(time.elapsed()))
+        };
+        let remaining_time = reachable_nodes.map(get_remaining_time).min().filter(|time| !time.is_zero());
+        if let Some(remaining_time) = remaining_time {
+            record_coverage("raft: waiting for the discovery of new members");
+            sleep(remaining_time).await;
+        }
     }
 
     /// Succeeds if a majority of `voters` can commit. A member that has just started gets a silence timeout for that.

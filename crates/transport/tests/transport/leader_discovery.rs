@@ -1,6 +1,6 @@
 //! `ServiceClient`.
 
-use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 
 use epochfs_protocol::{LeaderResponse, NotLeader, Role};
 use epochfs_transport::{Router, ServiceClient, TransportError};
@@ -78,6 +78,28 @@ async fn client_reaches_a_configured_leader_that_the_other_members_do_not_know()
         tokio::time::timeout(TIMEOUT, client.call_leader(&GetLeaderName, TIMEOUT)).await.unwrap().unwrap(),
         "leader"
     );
+}
+
+#[tokio::test]
+async fn former_member_does_not_hide_a_learned_one() {
+    let cluster = Cluster::new(1);
+    let attempt_count = AtomicU32::new(0);
+    let current_member = start_member(&cluster, move || match attempt_count.fetch_add(1, Ordering::Relaxed) {
+        ..3 => Err(NotLeader::default()),
+        _ => Ok("elected".into()),
+    })
+    .await;
+    let (current_address, is_first_reply) = (current_member.address.clone(), AtomicBool::new(true));
+    let other_former_member = start_member(&cluster, || Err(NotLeader::default())).await;
+    let former_address = other_former_member.address.clone();
+    let former_member = start_member(&cluster, move || {
+        let address = if is_first_reply.swap(false, Ordering::Relaxed) { &current_address } else { &former_address };
+        Err(NotLeader { leader_address: None, member_addresses: vec![address.to_owned()] })
+    })
+    .await;
+    let client = ServiceClient::new(cluster.create_endpoint(Role::Client), vec![former_member.address.clone()]);
+    let call = client.call_leader(&GetLeaderName, TIMEOUT);
+    assert_eq!(tokio::time::timeout(10 * TIMEOUT, call).await.unwrap().unwrap(), "elected");
 }
 
 #[tokio::test]
