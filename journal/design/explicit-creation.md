@@ -41,3 +41,5 @@ three senders remain. This fails if more revoked servers collude than valid ones
 
 Empty members cannot refuse a revoked credential in the Raft requests that form a service, because nothing that they can
 reach knows the revocation. The resulting members are visible in `member list`.
+
+The metadata members [do know it](../bugs/empty-map-accepts-revoked-credentials.md), so this limit now applies only while most of them are down too.

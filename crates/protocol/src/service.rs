@@ -13,6 +13,7 @@ crate::define_methods! {
     733, Administrator: OpenTunnel => u64;
     734, Administrator: ReadTunnel => Option<Bytes>;
     735, Administrator: WriteTunnel => Option<()>;
+    736, Server: ListRevokedCredentials => Vec<CredentialId>;
 }
 
 /// Added to a method ID, it asks a follower to forward the request to its leader.
@@ -27,6 +28,10 @@ pub struct GetMemberAddresses;
 /// Returns the credentials whose requests have kept reaching the receiver through a follower.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct ListForwardedCallers;
+
+/// Returns the credentials that the receiver refuses. Members of feature version 4 lack the method.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ListRevokedCredentials;
 
 /// Makes the receiver handle a request as if its caller had sent it directly. The reply is that of the inner request.
 ///

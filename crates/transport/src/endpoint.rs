@@ -118,6 +118,11 @@ impl Endpoint {
         self.settings.revocations.revoke_credentials(ids);
     }
 
+    /// Returns the arguments of all calls of [`Self::revoke_credentials`].
+    pub(crate) fn list_revoked_ids(&self) -> Vec<CredentialId> {
+        self.settings.revocations.list_revoked_ids()
+    }
+
     /// Lets an administrator's connections to `leader_address` use a tunnel through `follower_address`.
     pub(crate) fn add_tunnel_route(&self, leader_address: &str, follower_address: &str) {
         self.settings.tunnel_routes.lock().insert(leader_address.to_owned(), follower_address.to_owned());

@@ -4,7 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use epochfs_protocol::service::{DispatchForwarded, FORWARDING_FLAG, GetMemberAddresses, ListForwardedCallers};
+use epochfs_protocol::service::{
+    DispatchForwarded, FORWARDING_FLAG, GetMemberAddresses, ListForwardedCallers, ListRevokedCredentials,
+};
 use epochfs_protocol::{Method, NotLeader, Role};
 use epochfs_runtime::{record_coverage, spawn};
 
@@ -32,6 +34,8 @@ impl Router {
         let get_members = Arc::new(get_members);
         self.add_tunnel_handlers(get_members.clone());
         let endpoint = endpoint.new_isolated();
+        let own_endpoint = endpoint.clone();
+        self.add_method(move |ListRevokedCredentials| std::future::ready(own_endpoint.list_revoked_ids()));
         let forwarder = Arc::new(Forwarder { endpoint, get_members: get_members.clone(), callers: Default::default() });
         self.forwarder = Some(forwarder.clone());
         self.add_method(move |ListForwardedCallers| std::future::ready(forwarder.callers.list_credentials()));

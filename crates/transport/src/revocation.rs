@@ -34,6 +34,10 @@ impl Revocations {
         id.is_some_and(|id| self.0.lock().revoked_ids.contains(&id))
     }
 
+    pub fn list_revoked_ids(&self) -> Vec<CredentialId> {
+        self.0.lock().revoked_ids.iter().copied().collect()
+    }
+
     pub fn list_peer_credentials(&self) -> Vec<(CredentialId, Role)> {
         self.0.lock().peers.iter().map(|(id, (role, _))| (*id, *role)).collect()
     }

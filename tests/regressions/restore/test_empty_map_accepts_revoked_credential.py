@@ -18,7 +18,7 @@ from harness.cluster import (
 )
 from harness.environment import CLUSTER_DIRECTORY, IS_CONTROL, STATE_DIRECTORY
 from harness.files import read_file, write_file
-from harness.operations import wait_for_command
+from harness.operations import reset_service, wait_for_command
 from harness.processes import poll_until, wait_until
 
 
@@ -31,7 +31,8 @@ def assert_revoked_command_fails(*arguments, stops_servers, expected_text="revok
     run_epochfs("backup", "map", STATE_DIRECTORY / "backup", *option)
     run_epochfs("credential", "revoke", "alice")
     time.sleep(2)
-    stop_nodes(names + (list_names("storage") if stops_servers else []))
+    # The metadata members would report the revocation.
+    stop_nodes(names + list_names("metadata") + (list_names("storage") if stops_servers else []))
     if not IS_CONTROL:
         empty_directories(names)
     start_nodes(names)
@@ -57,6 +58,26 @@ def test_revoked_administrator_removes_member():
 
 def test_revoked_administrator_queries_empty_map():
     assert_revoked_command_fails("coding", "show", stops_servers=True, expected_text="the map service is empty")
+
+
+def test_empty_map_takes_revocations_from_metadata_members():
+    start_cluster("--servers", 3, "--mounts", 0, "--groups", 4)
+    run_epochfs("credential", "issue", "alice", "--role", "administrator")
+    run_epochfs("credential", "revoke", "alice")
+    paths = [CLUSTER_DIRECTORY / "data" / name / "revoked-credentials" for name in list_names("metadata")]
+    wait_until(lambda: all(path.exists() for path in paths), 60, "the revocation on the metadata members")
+    stop_nodes(list_names("storage"))
+    reset_service("map")
+    paths = [CLUSTER_DIRECTORY / "data" / name / "revoked-credentials" for name in list_names("map")]
+    wait_until(lambda: all(path.exists() for path in paths), 60, "the revocation on the map members")
+
+    def assert_refused(*arguments):
+        result = show_epochfs(*arguments, "--config", CLUSTER_DIRECTORY / "alice.toml")
+        assert result.returncode != 0 and "revoked" in result.stderr, f"{arguments} accepts a revoked credential"
+
+    assert_refused("status")
+    run_epochfs("cluster", "create", CLUSTER_DIRECTORY)
+    assert_refused("coding", "off")
 
 
 def test_emptied_map_is_not_created_again():

@@ -59,7 +59,7 @@ pub fn run_node(global: &GlobalArguments, arguments: ServeArguments) -> Result<(
     run_async(arguments.threads.get_worker_threads(&config.process, max_threads), async {
         let shutdown = listen_for_shutdown()?;
         let resources = acquire_resources(&config, node).await?;
-        let follow_credentials = load_credential_follower(&config, node, &path, &resources)?;
+        let follow_credentials = load_credential_follower(&config, node, &path, &resources).await?;
         let _metrics_task = serve_metrics(config.process.metrics_address.as_ref(), &resources.registry).await?;
         tracing::info!(name = node.name, %role, address = %node.address, version = env!("CARGO_PKG_VERSION"), "starting");
         crate::network_settings::check_network_settings(&node.address);
@@ -107,15 +107,17 @@ fn create_opener(config: &Config, node: &NodeConfig, endpoint: &Endpoint) -> Dir
 }
 
 /// Applies a service member's saved revocations, and returns the future that applies later ones.
-fn load_credential_follower(
+async fn load_credential_follower(
     config: &Config,
     node: &NodeConfig,
     config_path: &Path,
     resources: &NodeResources,
 ) -> Result<impl Future<Output = Result<Infallible>> + use<>> {
     let own_credential = epochfs_admin::describe_credential(config, config_path)?;
-    let load_follower = || CredentialFollower::load(&resources.endpoint, &config.cluster, node, own_credential);
-    let follower = (node.role != NodeRole::Storage).then(load_follower).transpose()?;
+    let follower = match node.role {
+        NodeRole::Storage => None,
+        _ => Some(CredentialFollower::load(resources, &config.cluster, node, own_credential).await?),
+    };
     Ok(async {
         match follower {
             Some(follower) => follower.follow_map_service().await,
