@@ -52,14 +52,61 @@ impl ClusterDirectory {
         Ok(Self { path, authority })
     }
 
-    /// Returns a configuration with the addresses of `admin.toml` in `path`, and a new credential for [`Role::Authority`].
-    pub fn issue_authority_config(path: &Path) -> Result<Config> {
+    fn open_existing(path: &Path) -> Result<Self> {
         ensure!(
             Self::exists(path),
             "{} has no {AUTHORITY_FILE_NAME}; pass the directory that `epochfs init` created",
             path.display()
         );
-        let files = Self::open_or_generate(path)?;
+        Self::open_or_generate(path)
+    }
+
+    /// Gives the cluster at `path` a new authority, which certifies the key of each file again. Returns the files' paths.
+    ///
+    /// The IDs of the cluster and of the credentials stay. After an interruption, a second call repairs the directory.
+    pub fn replace_authority(path: &Path) -> Result<Vec<PathBuf>> {
+        let mut files = Self::open_existing(path)?;
+        let cluster_id = files.authority.get_cluster_id();
+        files.authority = Authority::generate(cluster_id)?;
+        let paths = files.list_config_paths()?;
+        let render_file = |path: &PathBuf| {
+            // `Config::load` would make the relative directories absolute.
+            let mut config = Config::parse(&fs::read_to_string(path)?)?;
+            let credentials = config.load_credentials()?;
+            let actual_id = credentials.get_cluster_id();
+            ensure!(actual_id == cluster_id, "it belongs to cluster {actual_id}, not to {cluster_id}");
+            config.credentials = CredentialsConfig {
+                authority: files.authority.get_certificate_pem().to_owned(),
+                identity: files.authority.reissue(credentials.get_role(), &config.credentials.identity)?,
+            };
+            Ok(render_config(&config))
+        };
+        let describe_error = |path: &Path| format!("cannot use {}; correct it, or move it away", path.display());
+        let texts = paths.iter().map(|path| render_file(path).with_context(|| describe_error(path)));
+        for (path, text) in paths.iter().zip(texts.collect::<Result<Vec<_>>>()?) {
+            files.write_private_file(path, &text, true)?;
+        }
+        files.write_authority(true)?;
+        File::open(&files.path)?.sync_all()?;
+        Ok(paths)
+    }
+
+    fn write_authority(&self, may_replace: bool) -> Result<()> {
+        // The key's parser reads the first PEM section.
+        let pem = format!("{}{}", self.authority.get_key_pem(), self.authority.get_certificate_pem());
+        self.write_private_file(&self.path.join(AUTHORITY_FILE_NAME), &pem, may_replace)
+    }
+
+    fn list_config_paths(&self) -> Result<Vec<PathBuf>> {
+        let mut paths = fs::read_dir(&self.path)?.map(|entry| Ok(entry?.path())).collect::<Result<Vec<_>>>()?;
+        paths.retain(|path| path.extension().is_some_and(|extension| extension == "toml"));
+        paths.sort();
+        Ok(paths)
+    }
+
+    /// Returns a configuration with the addresses of `admin.toml` in `path`, and a new credential for [`Role::Authority`].
+    pub fn issue_authority_config(path: &Path) -> Result<Config> {
+        let files = Self::open_existing(path)?;
         files.issue_config(&Config::load(&files.get_config_path(ADMIN_CONFIG_NAME))?.cluster, Role::Authority)
     }
 
@@ -72,11 +119,8 @@ impl ClusterDirectory {
     pub fn list_nodes(&self) -> Result<Vec<NodeConfig>> {
         let mut nodes = Vec::new();
         if Self::exists(&self.path) {
-            for entry in fs::read_dir(&self.path)? {
-                let path = entry?.path();
-                if path.extension().is_some_and(|extension| extension == "toml") {
-                    nodes.extend(Config::load(&path)?.node);
-                }
+            for path in self.list_config_paths()? {
+                nodes.extend(Config::load(&path)?.node);
             }
         }
         Ok(nodes)
@@ -112,15 +156,13 @@ impl ClusterDirectory {
             .create(&self.path)
             .with_context(|| format!("cannot create the directory {}", self.path.display()))?;
         if !Self::exists(&self.path) {
-            // The key's parser reads the first PEM section.
-            let pem = format!("{}{}", self.authority.get_key_pem(), self.authority.get_certificate_pem());
-            self.write_private_file(&self.path.join(AUTHORITY_FILE_NAME), &pem)?;
+            self.write_authority(false)?;
         }
         let mut new_paths = Vec::new();
         for (name, config) in configs {
             let path = self.get_config_path(name);
             if !path.exists() {
-                self.write_private_file(&path, &render_config(config))?;
+                self.write_private_file(&path, &render_config(config), false)?;
                 new_paths.push(path);
             }
         }
@@ -131,17 +173,16 @@ impl ClusterDirectory {
     /// Replaces the file of `name`. The node reads it at its next start.
     pub fn replace_config(&self, name: &str, config: &Config) -> Result<()> {
         config.validate()?;
-        std::fs::remove_file(self.get_config_path(name))?;
-        self.write_private_file(&self.get_config_path(name), &render_config(config))
+        self.write_private_file(&self.get_config_path(name), &render_config(config), true)
     }
 
-    fn write_private_file(&self, path: &Path, text: &str) -> Result<()> {
+    fn write_private_file(&self, path: &Path, text: &str, may_replace: bool) -> Result<()> {
         let write = || -> std::io::Result<()> {
             // A temporary file has mode 0600.
             let mut file = NamedTempFile::new_in(&self.path)?;
             file.write_all(text.as_bytes())?;
             file.as_file().sync_all()?;
-            file.persist_noclobber(path)?;
+            if may_replace { file.persist(path) } else { file.persist_noclobber(path) }?;
             Ok(())
         };
         write().with_context(|| format!("cannot write {}", path.display()))

@@ -150,13 +150,20 @@ impl Authority {
 
     /// Returns a new identity in PEM format: a certificate for `role`, followed by its private key.
     pub fn issue(&self, role: Role) -> Result<String, CredentialsError> {
-        let issue = || {
-            let key = generate_key()?;
-            let certificate =
-                create_parameters(get_role_label(role), self.cluster_id)?.signed_by(&key, &self.issuer)?;
-            Ok(certificate.pem() + &key.serialize_pem())
-        };
-        issue().map_err(add_context::<rcgen::Error>("cannot issue a certificate"))
+        generate_key().and_then(|key| self.sign_key(role, &key)).map_err(add_context("cannot issue a certificate"))
+    }
+
+    /// Like [`Self::issue`], but keeps the key of `identity_pem`, and so the credential's ID and its revocation.
+    pub fn reissue(&self, role: Role, identity_pem: &str) -> Result<String, CredentialsError> {
+        let key = PrivateKeyDer::from_pem_slice(identity_pem.as_bytes())
+            .map_err(add_context("cannot load the identity's private key"))?;
+        let identity = KeyPair::try_from(&key).and_then(|key| self.sign_key(role, &key));
+        identity.map_err(add_context("cannot issue a certificate"))
+    }
+
+    fn sign_key(&self, role: Role, key: &KeyPair) -> Result<String, rcgen::Error> {
+        let certificate = create_parameters(get_role_label(role), self.cluster_id)?.signed_by(key, &self.issuer)?;
+        Ok(certificate.pem() + &key.serialize_pem())
     }
 
     /// Issues and loads a new identity.
