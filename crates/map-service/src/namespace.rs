@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use epochfs_protocol::LeaderResponse;
 use epochfs_protocol::namespace::{
-    AbandonNamespace, FenceNamespace, GetNamespaceQuorums, GetNamespaceRecord, NamespaceQuorums, NamespaceRecord,
-    RecordNamespacePosition, RecordNamespaceQuorums, RegisterNamespace,
+    AbandonNamespace, FenceNamespace, GetMemberIncarnations, GetNamespaceQuorums, GetNamespaceRecord, NamespaceQuorums,
+    NamespaceRecord, RecordMemberIncarnation, RecordNamespacePosition, RecordNamespaceQuorums, RegisterNamespace,
 };
 use epochfs_transport::Router;
 
@@ -25,6 +25,13 @@ impl Service {
         });
         self.add_method(router, |service, request: RecordNamespacePosition| {
             service.change_namespace(NamespaceOperation::RecordPosition(request))
+        });
+        self.add_method(router, |service, request: RecordMemberIncarnation| async move {
+            service.change_namespace(NamespaceOperation::RecordIncarnation(request)).await.map(drop)
+        });
+        self.add_method(router, |service, GetMemberIncarnations| async move {
+            service.node.confirm_leadership().await?;
+            Ok(service.get_view().state.quorum_record.member_incarnations.clone())
         });
         self.add_method(router, |service, request: AbandonNamespace| {
             service.change_namespace(NamespaceOperation::Abandon(request))

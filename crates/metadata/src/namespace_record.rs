@@ -1,5 +1,6 @@
 //! Follows what the map service records about the cluster's namespace, and uses it as the log's witness.
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::fmt;
 use std::sync::Arc;
@@ -10,12 +11,13 @@ use epochfs_map::quorums::has_restore_between;
 use epochfs_protocol::map::HEARTBEAT_INTERVAL;
 use epochfs_protocol::metadata::ATTEMPT_TIMEOUT;
 use epochfs_protocol::namespace::{
-    ABANDONED_NAMESPACE_ID, GetNamespaceRecord, NamespaceRecord, RecordNamespacePosition,
+    ABANDONED_NAMESPACE_ID, GetMemberIncarnations, GetNamespaceRecord, NamespaceRecord, RecordMemberIncarnation,
+    RecordNamespacePosition,
 };
 use epochfs_protocol::{LeaderResponse, Method};
 use epochfs_raft::Witness;
 use epochfs_transport::{ServiceClient, TransportError};
-use epochfs_types::LogPosition;
+use epochfs_types::{FeatureVersion, LogPosition};
 use futures::future::BoxFuture;
 use tokio::sync::watch;
 use tokio::time::Instant;
@@ -126,6 +128,17 @@ impl RecordFollower {
         }
     }
 
+    /// Sends `request` until the map service answers. Returns the default if that has yet to reach feature version 5.
+    async fn call_since_v5<T: Default>(&self, request: &impl Method<Response = LeaderResponse<T>>) -> T {
+        while self.fetch_record().await.feature_version >= FeatureVersion::V5 {
+            match self.map_service.call_leader(request, ATTEMPT_TIMEOUT).await {
+                Ok(answer) => return answer,
+                Err(_) => tokio::time::sleep(REFRESH_INTERVAL).await,
+            }
+        }
+        T::default()
+    }
+
     /// Runs on followers too, so that a new leader has the record while the map service is down.
     pub async fn refresh_record(&self) -> Infallible {
         loop {
@@ -165,6 +178,14 @@ impl Witness for RecordFollower {
                 tokio::time::sleep(HEARTBEAT_INTERVAL).await;
             }
         })
+    }
+
+    fn read_incarnations(&self) -> BoxFuture<'_, BTreeMap<u64, u64>> {
+        Box::pin(self.call_since_v5(&GetMemberIncarnations))
+    }
+
+    fn record_incarnation(&self, member_id: u64, number: u64) -> BoxFuture<'_, ()> {
+        Box::pin(async move { self.call_since_v5(&RecordMemberIncarnation { member_id, number }).await })
     }
 
     fn is_recording(&self) -> bool {

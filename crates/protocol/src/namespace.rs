@@ -2,7 +2,7 @@
 //!
 //! A metadata service cannot tell from its own state that it has been emptied, or that a restore has replaced it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use epochfs_map::ClusterMap;
@@ -18,6 +18,8 @@ crate::define_methods! {
     353, Server: RecordNamespacePosition => LeaderResponse<NamespaceRecord>;
     354, Administrator: AbandonNamespace => LeaderResponse<NamespaceRecord>;
     355, Server: GetServerNamespaceRecord => NamespaceRecord;
+    356, Server: RecordMemberIncarnation => LeaderResponse<()>;
+    357, Server: GetMemberIncarnations => LeaderResponse<BTreeMap<u64, u64>>;
     358, Server: RecordNamespaceQuorums => LeaderResponse<bool>;
     359, Administrator: GetNamespaceQuorums => LeaderResponse<NamespaceQuorums>;
 }
@@ -120,6 +122,19 @@ pub struct RecordNamespacePosition {
     /// Whether the storage servers save the position too, which takes a revision of the map.
     pub is_published: bool,
 }
+
+/// Records that a member of the metadata service has restarted. It has no effect before feature version 5.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct RecordMemberIncarnation {
+    /// The member's Raft ID.
+    pub member_id: u64,
+    /// It rises with each start.
+    pub number: u64,
+}
+
+/// Returns, by member ID, the highest number of a [`RecordMemberIncarnation`]. It needs feature version 5.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct GetMemberIncarnations;
 
 /// Gives up the entries that the members lack, if the record still has these values. The map then excludes every namespace
 /// until a restore, because what is left of this one would repeat IDs and report live data as deleted.

@@ -2,6 +2,7 @@
 //!
 //! Old disks and missing members can look exactly like a service that has lost nothing. Only a witness tells them apart.
 
+use std::collections::BTreeMap;
 use std::fmt::Debug;
 
 use epochfs_types::LogPosition;
@@ -16,6 +17,12 @@ pub trait Witness: Debug + Send + Sync {
     ///
     /// With `is_published`, the witness also passes it on to its own witnesses. That is set a few times a second at most.
     fn record_position(&self, position: LogPosition, is_published: bool) -> BoxFuture<'_, ()>;
+
+    /// Returns, by member ID, the highest recorded incarnation.
+    fn read_incarnations(&self) -> BoxFuture<'_, BTreeMap<u64, u64>>;
+
+    /// Records that the member `member_id` has started its incarnation `number`, so that its earlier disks are old.
+    fn record_incarnation(&self, member_id: u64, number: u64) -> BoxFuture<'_, ()>;
 
     /// Returns whether, by the last answer, the witness records positions and no operator has accepted a loss.
     fn is_recording(&self) -> bool;

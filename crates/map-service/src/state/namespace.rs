@@ -1,7 +1,8 @@
 //! Records which namespace the cluster has, and ends the sessions of its predecessors.
 
 use epochfs_protocol::namespace::{
-    ABANDONED_NAMESPACE_ID, AbandonNamespace, NamespaceIdentity, NamespaceRecord, RecordNamespacePosition,
+    ABANDONED_NAMESPACE_ID, AbandonNamespace, NamespaceIdentity, NamespaceRecord, RecordMemberIncarnation,
+    RecordNamespacePosition,
 };
 
 use super::{Change, MapState};
@@ -12,6 +13,7 @@ pub enum NamespaceOperation {
     Fence(NamespaceIdentity),
     RecordPosition(RecordNamespacePosition),
     Abandon(AbandonNamespace),
+    RecordIncarnation(RecordMemberIncarnation),
 }
 
 impl MapState {
@@ -48,6 +50,7 @@ impl MapState {
                     }
                 }
             }
+            NamespaceOperation::RecordIncarnation(request) => self.record_member_incarnation(request),
             NamespaceOperation::Abandon(request) => {
                 if request == record.into() {
                     change.use_revision();

@@ -1,8 +1,8 @@
 //! Tracks which storage servers could confirm the namespace to a metadata service that is cut off.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use epochfs_protocol::namespace::{NamespaceQuorums, RecordNamespaceQuorums};
+use epochfs_protocol::namespace::{NamespaceQuorums, RecordMemberIncarnation, RecordNamespaceQuorums};
 use epochfs_types::{Epoch, FeatureVersion, ServerId};
 use serde::{Deserialize, Serialize};
 
@@ -18,6 +18,9 @@ pub struct QuorumRecord {
     min_server_count: Option<usize>,
     /// The last epoch in which the servers with groups changed.
     changed_epoch: Epoch,
+    /// See [`epochfs_protocol::namespace::GetMemberIncarnations`].
+    #[serde(with = "epochfs_types::since_v5")]
+    pub member_incarnations: BTreeMap<u64, u64>,
 }
 
 impl MapState {
@@ -38,9 +41,21 @@ impl MapState {
             && !self.create_namespace_record().excludes(&request.identity);
         if is_current {
             let member_addresses = request.member_addresses;
-            self.quorum_record = QuorumRecord { member_addresses, changed_epoch, ..QuorumRecord::default() };
+            let member_incarnations = std::mem::take(&mut self.quorum_record.member_incarnations);
+            self.quorum_record =
+                QuorumRecord { member_addresses, changed_epoch, member_incarnations, ..QuorumRecord::default() };
         }
         is_current
+    }
+
+    pub(super) fn record_member_incarnation(
+        &mut self,
+        RecordMemberIncarnation { member_id, number }: RecordMemberIncarnation,
+    ) {
+        if self.map.feature_version >= FeatureVersion::V5 {
+            let recorded_number = self.quorum_record.member_incarnations.entry(member_id).or_default();
+            *recorded_number = number.max(*recorded_number);
+        }
     }
 
     pub fn create_namespace_quorums(&self) -> NamespaceQuorums {

@@ -10,6 +10,12 @@ use crate::types::MemberId;
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Incarnations(BTreeMap<MemberId, u64>);
 
+impl From<BTreeMap<MemberId, u64>> for Incarnations {
+    fn from(numbers: BTreeMap<MemberId, u64>) -> Self {
+        Self(numbers)
+    }
+}
+
 impl Incarnations {
     pub fn get_number(&self, member_id: MemberId) -> u64 {
         self.0.get(&member_id).copied().unwrap_or(0)

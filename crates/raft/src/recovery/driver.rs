@@ -13,6 +13,7 @@ use crate::log::incarnations::Incarnations;
 use crate::member::Member;
 use crate::peer::messages::FenceMembers;
 use crate::peer::network::HEARTBEAT_CHANNEL;
+use crate::recovery::announcement::publish_incarnation;
 use crate::recovery::state::{Phase, SurveyVerdict, WitnessAnswer};
 use crate::recovery::survey::Survey;
 use crate::types::{LogId, MemberId, Vote};
@@ -24,11 +25,13 @@ pub(crate) struct RecoveryDriver<'a> {
     member: &'a Member,
     /// By voter, the members that it has fenced for this member. A second fence would end another term.
     fenced_ids: BTreeMap<MemberId, BTreeSet<MemberId>>,
+    /// The answers of the witness, which stay valid while it is down.
+    witnessed_incarnations: Incarnations,
 }
 
 impl<'a> RecoveryDriver<'a> {
     pub fn new(member: &'a Member) -> Self {
-        Self { member, fenced_ids: BTreeMap::new() }
+        Self { member, fenced_ids: BTreeMap::new(), witnessed_incarnations: Incarnations::default() }
     }
 
     /// Returns when the member may handle Raft requests.
@@ -38,6 +41,7 @@ impl<'a> RecoveryDriver<'a> {
             let has_timed_out = Instant::now() >= deadline;
             let mut survey = self.run_survey().await;
             if self.conclude_survey(&mut survey, has_timed_out).await && self.start_incarnation(&survey).await.is_ok() {
+                publish_incarnation(self.member, &survey).await;
                 return self.require_log(survey.get_longest_voter_log());
             }
             sleep(self.member.options.heartbeat_interval).await;
@@ -69,7 +73,7 @@ impl<'a> RecoveryDriver<'a> {
             .update_fences(|fences| descriptions().for_each(|other| merge_fences(fences, &other.fences)))
             .await?;
         let update = |incarnations: &mut Incarnations| {
-            descriptions().for_each(|other| incarnations.merge_numbers(&other.incarnations));
+            survey.iter_incarnations().for_each(|other| incarnations.merge_numbers(other));
             incarnations.increment_number(survey.member_id);
         };
         self.member.log.update_incarnations(update).await
@@ -82,6 +86,7 @@ impl<'a> RecoveryDriver<'a> {
             member_id,
             descriptions: [(member_id, self.member.describe())].into(),
             silent_addresses: BTreeSet::new(),
+            witnessed_incarnations: self.witnessed_incarnations.clone(),
         };
         let mut asked_addresses = BTreeSet::from([self.member.options.address.clone()]);
         loop {
@@ -137,6 +142,7 @@ impl<'a> RecoveryDriver<'a> {
             return false;
         }
         let witness_answer = self.query_witness(survey).await;
+        recovery.lock().check_shutdown_record(survey);
         let verdict = recovery.lock().judge_survey(survey, witness_answer);
         match verdict {
             SurveyVerdict::Repeat => false,
@@ -146,10 +152,13 @@ impl<'a> RecoveryDriver<'a> {
     }
 
     /// Asks the witness, if the service has one and a missing member may have the only current log.
-    async fn query_witness(&self, survey: &Survey) -> Option<WitnessAnswer> {
+    async fn query_witness(&mut self, survey: &mut Survey) -> Option<WitnessAnswer> {
         let options = &self.member.options;
         let witness = options.witness.as_ref().filter(|_| !survey.list_decisive_members().is_empty())?;
-        let position = timeout(options.get_silence_timeout(), witness.read_position()).await.ok();
+        let queries = futures::future::join(witness.read_position(), witness.read_incarnations());
+        let (position, incarnations) = timeout(options.get_silence_timeout(), queries).await.ok().unzip();
+        self.witnessed_incarnations.merge_numbers(&incarnations.unwrap_or_default().into());
+        survey.witnessed_incarnations.clone_from(&self.witnessed_incarnations);
         Some(WitnessAnswer { position, is_recording: witness.is_recording() })
     }
 

@@ -197,7 +197,12 @@ mod tests {
             ..Description::default()
         };
         let descriptions = (1..=4).map(|member_id| (member_id, describe_member(member_id))).collect();
-        Survey { member_id: 1, descriptions, silent_addresses: ["address-5".to_owned()].into() }
+        Survey {
+            member_id: 1,
+            descriptions,
+            silent_addresses: ["address-5".to_owned()].into(),
+            witnessed_incarnations: Default::default(),
+        }
     }
 
     fn create_answer(index: Option<u64>) -> Option<WitnessAnswer> {

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use epochfs_runtime::{Safeguard, is_safeguard_enabled};
 
+use crate::log::incarnations::Incarnations;
 use crate::peer::messages::Description;
 use crate::types::{LogId, MemberId, StoredMembership};
 
@@ -16,6 +17,8 @@ pub(crate) struct Survey {
     pub descriptions: BTreeMap<MemberId, Description>,
     /// The addresses without an answer.
     pub silent_addresses: BTreeSet<String>,
+    /// What the witness has recorded, as far as this member has asked it.
+    pub witnessed_incarnations: Incarnations,
 }
 
 impl Survey {
@@ -80,12 +83,18 @@ impl Survey {
         awaited_ids
     }
 
-    /// Returns whether the member has recovered, or has a shutdown record after which no member has seen it run.
+    /// Returns whether the member has recovered, or has a shutdown record after which no member or witness has seen it run.
     pub fn is_verified(&self, description: &Description) -> bool {
-        let get_number = |observer: &Description| observer.incarnations.get_number(description.member_id);
-        let is_last_incarnation = self.descriptions.values().all(|other| get_number(other) <= get_number(description))
-            || !is_safeguard_enabled(Safeguard::MemberIncarnation);
+        let get_number = |incarnations: &Incarnations| incarnations.get_number(description.member_id);
+        let is_last_incarnation =
+            self.iter_incarnations().all(|other| get_number(other) <= get_number(&description.incarnations))
+                || !is_safeguard_enabled(Safeguard::MemberIncarnation);
         description.is_recovered || (description.has_shutdown_record && is_last_incarnation)
+    }
+
+    /// Returns the incarnations that each answer and the witness have.
+    pub fn iter_incarnations(&self) -> impl Iterator<Item = &Incarnations> {
+        self.descriptions.values().map(|other| &other.incarnations).chain([&self.witnessed_incarnations])
     }
 
     /// Returns whether a majority has answered. Until `has_timed_out`, it also waits for answers that avoid a fence.

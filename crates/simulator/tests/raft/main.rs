@@ -4,6 +4,7 @@ mod catch_up;
 mod conditions;
 mod restarts;
 mod service;
+mod witness;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;

@@ -112,6 +112,8 @@ pub struct Service {
     pub lost_numbers: Range<u64>,
     /// See [`Options::unreachable_log_bytes`]. It applies to the members that start later.
     pub unreachable_log_bytes: u64,
+    /// See [`Options::witness`]. It applies to the members that start later.
+    pub witness: Option<Arc<dyn epochfs_raft::Witness>>,
     /// By machine.
     shutdown_requests: Vec<Arc<Notify>>,
 }
@@ -132,6 +134,7 @@ impl Service {
             has_corrupt_disk: Arc::default(),
             lost_numbers: 0..0,
             unreachable_log_bytes: 0,
+            witness: None,
             shutdown_requests: (0..=member_count).map(|_| Arc::default()).collect(),
         };
         (0..member_count).for_each(|index| service.start_member(index));
@@ -159,6 +162,7 @@ impl Service {
             initial_members: self.initial_members.clone(),
             snapshot_entry_count: 20,
             unreachable_log_bytes: self.unreachable_log_bytes,
+            witness: self.witness.clone(),
             reserve_bytes: 4096,
             cache_size_bytes: self.world.draw_option([0, 1 << 20]),
             shutdown_request: self.shutdown_requests[index].clone(),
