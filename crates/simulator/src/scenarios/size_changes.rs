@@ -191,7 +191,7 @@ pub(super) async fn dropped_calls_before_later_writes(injector: Arc<Injector>) {
     let (cluster, world) = (&injector.cluster, &injector.cluster.world);
     let (nodes, servers): ([_; 2], _) =
         (world.take_items(cluster.list_nodes(&[NodeKind::Client])), cluster.list_nodes(&[NodeKind::Storage]));
-    for round_index in 0..2 {
+    for round_index in 0..16 {
         let open_file = |node| ClientFile::open(node, format!("/dropped-{round_index}"), OpenOptions::CREATE);
         let files = join_all(nodes.clone().map(open_file)).await;
         let run_call = async |index: usize, call: Call| {
@@ -200,7 +200,8 @@ pub(super) async fn dropped_calls_before_later_writes(injector: Arc<Injector>) {
         // The append ends the `Range` leases, and the write learns the primary's time.
         run_call(0, Call::Append(1)).await;
         run_call(0, Call::Write(0, 2)).await;
-        let dropped_call = world.draw_option([Call::Write(0, 3), Call::PunchHead, Call::SetSize(1)]);
+        // Each expired write doubles its server's timeout, and few truncations are delayed just after their commit.
+        let dropped_call = *[Call::Write(0, 3), Call::PunchHead].get(round_index).unwrap_or(&Call::SetSize(1));
         let delay = world.draw_duration(20);
         let drop_call = async {
             files[0].run_call(|file| async move { timeout(delay, dropped_call.run_on_file(file)).await.ok() }).await;
