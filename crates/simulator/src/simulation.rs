@@ -1,6 +1,7 @@
 //! The course of every simulation: start, load with faults, recovery, and the final checks.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use epochfs_admin::Service;
@@ -162,6 +163,12 @@ async fn compare_copies(cluster: &Cluster) {
 /// The members have restarted and installed snapshots at different log entries.
 async fn compare_members(cluster: &Cluster) {
     for service in [Service::Map, Service::Metadata] {
-        cluster.create_admin_client().compare_member_states(service).await.unwrap();
+        let Err(error) = cluster.create_admin_client().compare_member_states(service).await else { continue };
+        // A flipped bit lies unnoticed until something reads its page.
+        let is_corrupt = |node: &Arc<Node>| {
+            node.has_corrupt_disk.load(Ordering::Relaxed)
+                && error.to_string().starts_with(&format!("{} cannot read its state", node.machine.name))
+        };
+        assert!(cluster.list_nodes(&[NodeKind::Map, NodeKind::Metadata]).iter().any(is_corrupt), "{error}");
     }
 }
