@@ -13,17 +13,27 @@ use crate::state::{CreditDemand, CreditGroup};
 
 /// A request that is not repeated within this time loses its ticket. Clients repeat theirs within 0.5 s.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
+/// Longest time for which a refusal waits for the correction of estimates, which needs the storage servers.
+const CORRECTION_TIMEOUT: Duration = Duration::from_secs(30);
 const EXPIRY_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Identifies the attempts of one request: its session, account, length, file and offset.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct RequestKey(SessionId, QuotaAccount, u64, InodeId, u64);
 
+impl RequestKey {
+    pub fn get_quota_id(self) -> InodeId {
+        self.1.quota_id
+    }
+}
+
 struct QueuedRequest {
     ticket: u64,
     awaited_groups: BTreeSet<CreditGroup>,
     is_allocation: bool,
     expiry_time: Instant,
+    /// The number of finished passes over the estimates before its first refusal, and the time of that.
+    first_refusal: Option<(u64, Instant)>,
 }
 
 #[derive(Default)]
@@ -47,6 +57,7 @@ impl CreditQueue {
             awaited_groups: BTreeSet::new(),
             is_allocation: joined_groups.is_empty(),
             expiry_time: now,
+            first_refusal: None,
         });
         request.expiry_time = now + REQUEST_TIMEOUT;
         let has_earlier_waiter = |group| self.waiters.range((group, 0)..(group, request.ticket)).next().is_some();
@@ -57,6 +68,14 @@ impl CreditQueue {
         self.waiters.extend(awaited_groups.iter().map(|group| (*group, request.ticket)));
         request.awaited_groups.extend(awaited_groups);
         Some(key)
+    }
+
+    /// Returns whether a refused attempt, which followed `pass_count` passes over the estimates, must be repeated.
+    pub fn defer_refusal(&mut self, key: RequestKey, pass_count: u64, now: Instant) -> bool {
+        let Some(request) = self.requests.get_mut(&key) else { return true };
+        let (first_count, time) = *request.first_refusal.get_or_insert((pass_count, now));
+        // The first of the two can have started before the refusal.
+        pass_count < first_count + 2 && now < time + CORRECTION_TIMEOUT
     }
 
     /// Call it when the client is told to repeat the request.
@@ -127,6 +146,14 @@ mod tests {
         queue.renew_request(key, now + REQUEST_TIMEOUT / 2);
         assert_eq!(send_attempt(queue, (2, 1, 10), false, now + REQUEST_TIMEOUT), None);
         assert!(send_attempt(queue, (2, 1, 10), false, now + 2 * REQUEST_TIMEOUT).is_some());
+    }
+
+    #[test]
+    fn refusal_waits_for_a_whole_pass_over_the_estimates() {
+        let (queue, now) = (&mut CreditQueue::default(), Instant::now());
+        let key = send_attempt(queue, (1, 1, 10), false, now).unwrap();
+        assert_eq!([5, 6, 7].map(|pass_count| queue.defer_refusal(key, pass_count, now)), [true, true, false]);
+        assert!(!queue.defer_refusal(key, 5, now + CORRECTION_TIMEOUT));
     }
 
     #[test]

@@ -13,6 +13,7 @@ mod credit_queue;
 mod data_loss;
 mod deferred_opens;
 mod directory_leases;
+mod estimates;
 mod followers;
 mod identity;
 mod inherited_leases;
@@ -98,6 +99,7 @@ pub struct Leader {
     writer_queries: SharedQueries<()>,
     allocations: Arc<allocations::Allocations>,
     credit_queue: parking_lot::Mutex<credit_queue::CreditQueue>,
+    estimate_passes: estimates::EstimatePasses,
     upgraded_sessions: upgrade::UpgradedSessions,
     link_reports: LinkReports,
     load_reports: load_reports::LoadReports,
@@ -157,6 +159,7 @@ impl Leader {
             writer_queries: SharedQueries::default(),
             allocations: Arc::default(),
             credit_queue: Default::default(),
+            estimate_passes: Default::default(),
             upgraded_sessions: Default::default(),
             link_reports: LinkReports::default(),
             load_reports: Default::default(),
@@ -216,6 +219,7 @@ impl Leader {
             repeat_after_refusal("run_elapsed_time_commits", || self.run_elapsed_time_commits()),
             repeat_after_refusal("run_quota_recounts", || self.run_quota_recounts()),
             repeat_after_refusal("release_deleted_pieces", || self.release_deleted_pieces()),
+            repeat_after_refusal("correct_estimates", || self.correct_estimates()),
             repeat_after_refusal("sweep_claimed_files", || self.sweep_claimed_files())
         )
         .map(drop)

@@ -38,15 +38,33 @@ impl Leader {
         Ok(Some(key.ok_or(MetadataError::LeaseHeld)?))
     }
 
-    pub(super) fn finish_credit_request(&self, key: RequestKey, result: &RequestResult<Outcome>) {
+    /// Runs one `attempt` of a queued request. A refusal stands only once the estimates in its usage are corrected.
+    pub(super) async fn run_credit_request(
+        &self,
+        key: RequestKey,
+        attempt: impl Future<Output = RequestResult<Outcome>>,
+    ) -> RequestResult<Outcome> {
+        let pass_count = self.estimate_passes.get_finished_count();
+        // A correction can directly follow the refusal, and a commit can directly precede it.
+        let find_estimates = || self.read_state(|state| state.may_have_estimates(key.get_quota_id()));
+        let had_estimates = find_estimates()?;
+        let mut result = attempt.await;
+        if result == Err(MetadataError::QuotaExceeded.into())
+            && (had_estimates || find_estimates()?)
+            && self.credit_queue.lock().defer_refusal(key, pass_count, Instant::now().into_std())
+        {
+            self.estimate_passes.requested.notify_one();
+            result = Err(MetadataError::LeaseHeld.into());
+        }
         let mut queue = self.credit_queue.lock();
         match result {
             Err(RequestError::Refused(MetadataError::LeaseHeld | MetadataError::Pending)) => {
                 queue.renew_request(key, Instant::now().into_std())
             }
-            Ok(Outcome::Credit(granted_bytes)) => queue.finish_request(key, *granted_bytes),
+            Ok(Outcome::Credit(granted_bytes)) => queue.finish_request(key, granted_bytes),
             _ => queue.finish_request(key, 0),
         }
+        result
     }
 
     /// Returns whether `reserved_bytes` fit into the pool, and the grant that withholds what they add.

@@ -24,12 +24,10 @@ impl Leader {
     pub async fn mutate(self: &Arc<Self>, request: Mutate, deadline: Option<LeaderTime>) -> RequestResult<Outcome> {
         self.check_deadline(deadline)?;
         let size_bytes = check_request_limits(&request)?;
-        let credit_request = self.enqueue_credit_request(&request)?;
-        let result = self.execute_mutation(request, size_bytes, deadline).await;
-        if let Some(key) = credit_request {
-            self.finish_credit_request(key, &result);
+        match self.enqueue_credit_request(&request)? {
+            Some(key) => self.run_credit_request(key, self.execute_mutation(request, size_bytes, deadline)).await,
+            None => self.execute_mutation(request, size_bytes, deadline).await,
         }
-        result
     }
 
     async fn execute_mutation(

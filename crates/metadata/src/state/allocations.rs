@@ -42,7 +42,7 @@ pub struct AllocationTotals {
     piece_count: u64,
     /// Zero before the first allocation.
     group_count: u32,
-    /// The last revision of an `UnreportedWrites`.
+    /// The last revision of an `UnreportedWrites` or an `Estimate`.
     pub(super) last_revision: u64,
 }
 

@@ -113,6 +113,11 @@ pub enum Change {
     RecordElapsedTime,
     /// Removes the next allocated pieces of deleted contents. It needs feature version 5.
     ReleaseDeletedPieces,
+    /// The storage servers have at most `stored_bytes` of the file of `estimate`. It needs feature version 5.
+    CorrectEstimate {
+        estimate: super::Estimate,
+        stored_bytes: u64,
+    },
 }
 
 /// The leader's options that affect the results of changes.

@@ -25,6 +25,7 @@ impl State {
         if self.open_files.get(&inode_id).is_some_and(|file| file.status.truncation.is_none()) {
             let mut inode = self.get_inode(inode_id)?;
             self.update_status(inode_id, |status| merge_end_offset(&mut inode, status, end_offset));
+            self.record_estimate(inode_id, &inode);
             self.put_inode(inode_id, &inode);
         }
         Ok(())

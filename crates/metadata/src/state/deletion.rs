@@ -63,6 +63,7 @@ impl State {
             has_shared_hole_punch: false,
             has_lost_write: false,
             was_sealed: false,
+            was_measured_beside_writer: false,
         }
     }
 

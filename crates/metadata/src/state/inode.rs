@@ -98,6 +98,9 @@ pub struct FileData {
     /// Whether the file has outlived its checkpoint. It stays immutable, because its readers may cache it.
     #[serde(with = "epochfs_types::since_v4")]
     pub was_sealed: bool,
+    /// Whether `allocated_bytes` can already omit a hole whose punch its writer has yet to commit.
+    #[serde(with = "epochfs_types::since_v5")]
+    pub was_measured_beside_writer: bool,
 }
 
 impl Inode {

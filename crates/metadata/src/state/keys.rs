@@ -66,6 +66,8 @@ pub enum RowKind {
     PurgeRecord = 37,
     /// User, 0: the number of that owner's rules with a period, of those that were set since feature version 5.
     PurgeRuleCount = 38,
+    /// File, 0: `Estimate`.
+    UsageEstimate = 44,
     /// `Seal::sequence`, 0: the path and the `CommittedCheckpoint` of one of the last commits.
     RecentCheckpoint = 48,
 }

@@ -67,7 +67,7 @@ use keys::HEADER_KEY;
 pub use mutation::check_request_limits;
 use open_file::OpenFile;
 use prefetch::PREFETCHED_CHANGE_COUNT;
-pub use quotas::{CreditDemand, CreditGroup};
+pub use quotas::{CreditDemand, CreditGroup, Estimate, MeasurementTarget};
 pub use repairs::Repair;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -298,6 +298,7 @@ impl State {
             Change::CountQuotas => self.continue_recounts(),
             Change::PurgeFiles(batch) => self.purge_files(&batch)?,
             Change::RecordElapsedTime => {}
+            Change::CorrectEstimate { estimate, stored_bytes } => self.correct_estimate(estimate, stored_bytes)?,
             Change::ReleaseDeletedPieces => self.release_deleted_pieces()?,
             Change::ReleaseHandles(session_id, handles) => self.release_handles(session_id, &handles)?,
             Change::RetireDataIds => self.header.last_retired_id = self.header.last_id,

@@ -70,7 +70,7 @@ impl State {
             // Clients take data with an unchanged time for current, and the servers may not know the time of a write.
             inode.change_time = inode.change_time.get_next();
         }
-        self.count_file_as_allocated(&mut inode);
+        self.count_file_as_allocated(inode_id, &mut inode);
         self.put_inode(inode_id, &inode);
         if is_uncached_writer {
             self.update_status(inode_id, |status| status.size_recovery = status.size_recovery.max(Some(epoch)));
@@ -114,16 +114,17 @@ impl State {
         // An evicted session may have changed bytes below the committed size, and its timestamps are unknown.
         let mut inode = self.get_inode(inode_id)?;
         self.mark_resized(inode_id, &mut inode);
-        self.count_file_as_allocated(&mut inode);
+        self.count_file_as_allocated(inode_id, &mut inode);
         self.advance_repairs(inode_id, inode)
     }
 
     /// Keeps `allocated_bytes` an upper bound, when the file may have writes that no commit will count.
-    fn count_file_as_allocated(&self, inode: &mut Inode) {
+    fn count_file_as_allocated(&mut self, inode_id: InodeId, inode: &mut Inode) {
         if let Body::Regular(data) = &mut inode.body
             && self.get_feature_version() >= FeatureVersion::V3
         {
             data.allocated_bytes = inode.size;
+            self.record_estimate(inode_id, inode);
         }
     }
 
@@ -214,7 +215,7 @@ impl State {
             merge_end_offset(&mut inode, status, end_offset);
             status.size_recovery = None;
         });
-        self.count_file_as_allocated(&mut inode);
+        self.count_file_as_allocated(inode_id, &mut inode);
         self.advance_repairs(inode_id, inode)?;
         self.release_unused_file(inode_id)
     }

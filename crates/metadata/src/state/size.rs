@@ -181,9 +181,10 @@ impl State {
         session_id: SessionId,
         commit: Option<SizeCommit>,
     ) -> StateResult<()> {
-        let Some(commit) = commit else { return Ok(()) };
+        let Some(mut commit) = commit else { return Ok(()) };
         self.check_writer(inode_id, session_id)?;
         let mut inode = self.get_inode(inode_id)?;
+        self.record_committed_bytes(inode_id, &mut inode, &mut commit)?;
         self.update_status(inode_id, |status| merge_commit(&mut inode, status, &commit));
         let data = inode.get_data_mut()?;
         if data.contents == commit.contents {
@@ -222,6 +223,7 @@ impl State {
         let mut inode = self.get_inode(inode_id)?;
         if let Some(end_offset) = end_offset {
             self.update_status(inode_id, |status| merge_end_offset(&mut inode, status, end_offset));
+            self.record_estimate(inode_id, &inode);
         }
         if !is_grow_only || size > inode.size {
             if size < inode.size {
@@ -272,6 +274,9 @@ impl State {
         let mut data = inode.get_data()?;
         let mut contents = data.contents;
         contents.generation.0 += 1;
+        if size > 0 && data.allocated_bytes < inode.size {
+            self.record_estimate(inode_id, inode);
+        }
         (data.allocated_bytes, data.is_written) = (data.allocated_bytes.min(size), true);
         inode.body = Body::Regular(data);
         let is_worth_narrowing = used_size / u64::from(contents.layout.stripe_size_bytes) > MAX_UNSEARCHED_STRIPE_COUNT

@@ -43,7 +43,7 @@ fn get_row_key(layout: Layout) -> Key {
 }
 
 impl State {
-    fn issue_revision(&mut self) -> u64 {
+    pub(super) fn issue_revision(&mut self) -> u64 {
         self.header.allocations.last_revision += 1;
         self.header.allocations.last_revision
     }

@@ -67,6 +67,7 @@ impl State {
         if inode.is_directory() && inode.size > 0 && !self.quotas.quotas.contains_key(&inode_id) {
             self.start_recount(inode_id);
         }
+        self.move_estimate(inode_id, inode);
         self.recall_writers_credits(inode_id);
     }
 

@@ -5,6 +5,7 @@
 
 mod assignment;
 mod credits;
+mod estimates;
 mod links;
 mod moves;
 mod reports;
@@ -19,6 +20,7 @@ use serde::{Deserialize, Serialize};
 
 use self::credits::SessionCredits;
 pub use self::credits::{CreditDemand, CreditGroup};
+pub use self::estimates::{Estimate, MeasurementTarget};
 pub(super) use self::moves::Displaced;
 pub use self::reservations::plan_reservation;
 use super::inode::{Body, Inode};

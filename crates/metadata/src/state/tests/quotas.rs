@@ -298,6 +298,40 @@ fn change_of_a_small_tree_reads_no_sibling_quota() {
 }
 
 #[test]
+fn measurement_lowers_the_usage_of_a_sparse_file_only_to_an_upper_bound() {
+    let mut namespace = Namespace::new(FeatureVersion::LATEST);
+    namespace.set_quota(InodeId::ROOT, limit_bytes(100));
+    let handle = namespace.open_path("/file", Access::Write).unwrap();
+    let commit_writes = |namespace: &mut Namespace, written_bytes, freed_bytes| {
+        let written_ranges = WrittenRanges { exact_ranges: [(0, written_bytes), (0, 0), (0, 0)], remaining_span: None };
+        let commit =
+            SizeCommit { written_bytes, freed_bytes, written_ranges, ..namespace.fixture.build_commit(handle, 1000) };
+        namespace.mutate(Operation::Commit { inode_id: handle.inode_id, commit }).unwrap();
+    };
+    let find_estimate = |namespace: &Namespace| namespace.fixture.state.list_estimates(InodeId(0), 1).unwrap().pop();
+    let correct_estimate = |namespace: &mut Namespace, estimate: Option<Estimate>, stored_bytes| {
+        namespace.fixture.apply(Change::CorrectEstimate { estimate: estimate.unwrap(), stored_bytes }).unwrap();
+        namespace.get_usage(InodeId::ROOT).0
+    };
+    commit_writes(&mut namespace, 10, 0);
+    assert_eq!(find_estimate(&namespace), None, "the first writes fill only holes");
+    (0..8).for_each(|_| commit_writes(&mut namespace, 10, 0));
+    let estimate = find_estimate(&namespace);
+    commit_writes(&mut namespace, 30, 0);
+    assert_eq!(correct_estimate(&mut namespace, estimate, 10), 40, "the measurement can have missed the last commit");
+
+    // The measurement sees a hole of 20 bytes before the commit of its punch.
+    let estimate = find_estimate(&namespace);
+    assert_eq!((correct_estimate(&mut namespace, estimate, 10), find_estimate(&namespace)), (10, None));
+    commit_writes(&mut namespace, 0, 20);
+    assert_eq!(namespace.get_usage(InodeId::ROOT).0, 10);
+
+    let estimate = find_estimate(&namespace);
+    namespace.fixture.evict_session(handle.session_id, Epoch(2));
+    assert_eq!(correct_estimate(&mut namespace, estimate, 10), 1000, "the evicted writer has uncommitted writes");
+}
+
+#[test]
 fn count_of_a_large_tree_survives_renames_and_a_restore() {
     const FILE_COUNT: u64 = 2500;
     let mut namespace = Namespace::new(FeatureVersion::LATEST);

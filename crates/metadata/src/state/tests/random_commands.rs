@@ -370,6 +370,9 @@ impl Generator {
                 }
             }
             5 if state.has_deleted_allocations().unwrap() => Change::ReleaseDeletedPieces,
+            5 if let Some(&estimate) = state.list_estimates(InodeId(0), 1).unwrap().first() => {
+                Change::CorrectEstimate { estimate, stored_bytes: 1 }
+            }
             5 => Change::CountQuotas,
             6 => Change::RecordAccesses(vec![(self.draw_inode(&candidates.inode_ids), self.time)]),
             7 => {

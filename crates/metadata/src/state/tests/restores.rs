@@ -67,6 +67,8 @@ fn list_restored_keys(rows: &RowValues) -> Vec<String> {
         AllocatedPiece,
         UnwrittenPiece,
         UnreportedWrites,
+        DeletedAllocation,
+        UsageEstimate,
         CheckpointCheck,
         PurgeRecord,
         RecentCheckpoint,
