@@ -8,6 +8,6 @@
 
 **Fix.** A store that was active at its loss reserves nothing, in the servers' policy and in the capacity check.
 
-**Test.** `test_emptied_server_is_repaired_beside_writes`, and the scenario `emptied_server_in_a_pool_of_fragments`.
+**Test.** `test_emptied_server_is_repaired_beside_writes`, which fails without the fix. The scenario `emptied_server_in_a_pool_of_fragments` covers the path, but a short search found no seed that fails without the safeguard.
 
 **Cost.** None.
