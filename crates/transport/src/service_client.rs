@@ -255,7 +255,8 @@ impl ServiceClient {
     /// A member that is silent for [`SEARCH_DELAY`] does not hold up the search, unless it is known as the leader.
     /// During an election, the first member that knows no other leader ends the search, and the next one starts with
     /// the members that were not tried. A follower that names one of `unreachable_addresses` as its leader is asked to
-    /// forward the request.
+    /// forward the request. An attempt at an address that any member names as the leader is never dropped, because it can be a
+    /// long poll. The other addresses are tried again meanwhile.
     async fn try_each_member<T, M: Method<Response = LeaderResponse<T>>>(
         &self,
         request: &M,
@@ -264,6 +265,7 @@ impl ServiceClient {
         unreachable_addresses: &mut BTreeSet<String>,
     ) -> Result<Option<T>, TransportError> {
         let (mut tried_addresses, mut pending_addresses) = (Vec::new(), Vec::new());
+        let mut named_addresses = BTreeSet::new();
         let (mut attempts, mut has_redirect) = (FuturesUnordered::new(), false);
         let mut permanent_error = Some(TransportError::Unreachable("the service has no configured address".to_owned()));
         loop {
@@ -290,7 +292,14 @@ impl ServiceClient {
                 biased;
                 attempt = attempts.next() => attempt,
                 () = self.wait_for_search_delay(&pending_addresses), if !is_leader_pending && (!is_exhausted || has_redirect) => {
-                    if is_exhausted { return Ok(None) } else { continue }
+                    if is_exhausted {
+                        if !pending_addresses.iter().any(|address| named_addresses.contains(address)) {
+                            return Ok(None);
+                        }
+                        named_addresses.clear();
+                        tried_addresses.clone_from(&pending_addresses);
+                    }
+                    continue;
                 }
             };
             pending_addresses.retain(|pending| attempt.as_ref().is_none_or(|(_, address)| address != pending));
@@ -303,6 +312,7 @@ impl ServiceClient {
                 }
                 Some((Ok(Err(mut redirect)), address)) => {
                     unreachable_addresses.remove(&address);
+                    named_addresses.extend(redirect.leader_address.clone());
                     if M::ROLE == Role::Administrator
                         && let Some(leader_address) = &redirect.leader_address
                     {

@@ -99,7 +99,24 @@ async fn former_member_does_not_hide_a_learned_one() {
     .await;
     let client = ServiceClient::new(cluster.create_endpoint(Role::Client), vec![former_member.address.clone()]);
     let call = client.call_leader(&GetLeaderName, TIMEOUT);
-    assert_eq!(tokio::time::timeout(10 * TIMEOUT, call).await.unwrap().unwrap(), "elected");
+    assert_eq!(tokio::time::timeout(TIMEOUT, call).await.unwrap().unwrap(), "elected");
+}
+
+#[tokio::test]
+async fn member_without_a_leader_does_not_cancel_a_long_poll() {
+    let (cluster, mut router) = (Cluster::new(1), Router::default());
+    router.add_method(|GetLeaderName| async {
+        tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+        Ok("leader".to_owned())
+    });
+    let leader = start_server(&cluster.create_endpoint(Role::Server), "127.0.0.1:0", router).await;
+    let redirect = NotLeader { leader_address: Some(leader.address.clone()), member_addresses: Vec::new() };
+    let follower = start_member(&cluster, move || Err(redirect.clone())).await;
+    let former_member = start_member(&cluster, || Err(NotLeader::default())).await;
+    let addresses = [&leader, &follower, &former_member].map(|member| member.address.clone());
+    let client = ServiceClient::new(cluster.create_endpoint(Role::Client), addresses.to_vec());
+    let call = client.call_leader(&GetLeaderName, TIMEOUT);
+    assert_eq!(tokio::time::timeout(TIMEOUT, call).await.unwrap().unwrap(), "leader");
 }
 
 #[tokio::test]
