@@ -58,6 +58,13 @@ struct PageState {
 
 /// Serves the page until the future is dropped.
 pub async fn serve_status_page(listener: TcpListener, admin: AdminClient, config_option: ConfigOption) -> Result<()> {
+    // A client follows the members of a service only after its first call.
+    let discovery_admin = admin.clone();
+    let discover_members = async |service| {
+        while discovery_admin.list_members(service).await.is_err() {
+            tokio::time::sleep(REQUEST_TIMEOUT).await;
+        }
+    };
     let (overview, disks, directories) = Default::default();
     let state =
         Arc::new(PageState { admin: admin.with_timeout(REQUEST_TIMEOUT), config_option, overview, disks, directories });
@@ -72,7 +79,7 @@ pub async fn serve_status_page(listener: TcpListener, admin: AdminClient, config
         .route("/disks.json", get(get_disks))
         .layer(from_fn_with_state(listener.local_addr()?.ip().is_loopback(), protect_response))
         .with_state(state);
-    serve_http(listener, router).await;
+    tokio::join!(serve_http(listener, router), discover_members(Service::Map), discover_members(Service::Metadata));
     Ok(())
 }
 

@@ -40,9 +40,11 @@ def test_snapshots_beside_two_missing_members():
     start_nodes(restored_names)
     wait_for_health()
 
-    # The leader cannot record a position that the lagging member lacks.
+    stop_nodes(restored_names, signal.SIGTERM)
+    # With shorter logs they cannot lead, and no other leader can record a position that the lagging member lacks.
+    get_mount_path(0, "first").mkdir()
     block_links([(name, map_name) for name in current_names for map_name in list_names("map")])
-    stop_nodes([lagging_name, *restored_names], signal.SIGTERM)
+    stop_nodes([lagging_name], signal.SIGTERM)
     for name in restored_names:
         run_in_data_directory(f"umount {name} && cp {name}.image {name}.snapshot && mount -o loop {name}.image {name}")
     start_nodes(restored_names)

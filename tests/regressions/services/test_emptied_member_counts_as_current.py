@@ -2,11 +2,14 @@
 
 import signal
 
+import pytest
 from harness.cluster import (
     empty_directories,
     find_leader,
     get_health,
     get_mount_path,
+    list_names,
+    run_epochfs,
     serve_node,
     start_cluster,
     stop_nodes,
@@ -29,6 +32,23 @@ def test_members_can_be_emptied_in_turn_whenever_the_health_is_ok():
         wait_until(lambda: get_health() == "ok", 90, f"the health `ok` after {name} was emptied")
     get_mount_path(0, "new").touch()
     assert get_mount_path(0, "saved").read_text() == "saved"
+
+
+@pytest.mark.parametrize("service", ["map", "metadata"])
+def test_status_names_the_restore_for_an_emptied_majority(service):
+    start_cluster("--servers", 3, "--mounts", 0, "--groups", 4)
+    wait_for_health()
+    names = list_names(service)[:3]
+    stop_nodes(names)
+    empty_directories(names)
+    for name in names:
+        serve_node(service, name)
+
+    def has_remedy():
+        output = run_epochfs("status", "--request-timeout", "3s", check=False).stdout
+        return f"Most members of the {service} service are empty" in output and "epochfs restore" in output
+
+    wait_until(has_remedy, 60, "the remedy")
 
 
 def wait_for_leader_metric(name, expected_value):

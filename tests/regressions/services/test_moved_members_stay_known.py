@@ -3,20 +3,23 @@
 import json
 import re
 import signal
+import urllib.request
 
 from harness.cluster import (
     find_leader_of_complete_service,
     get_mount_path,
     list_names,
+    read_log,
     run_epochfs,
     serve_node,
+    spawn_node,
     start_cluster,
     stop_nodes,
     wait_for_health,
 )
 from harness.environment import CLUSTER_DIRECTORY
 from harness.operations import wait_for_command
-from harness.processes import run_forked_call
+from harness.processes import run_forked_call, wait_until
 
 MOUNT_COUNT = 2
 
@@ -53,10 +56,19 @@ def assert_mounts_work(name):
         assert outcome == "ok", f"mkdir on mount {index} has the outcome {outcome}"
 
 
-def test_mounts_follow_a_scripted_move_of_all_members():
+def has_page_metadata_members():
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    with opener.open("http://127.0.0.1:7080/overview.json", timeout=60) as response:
+        return "new-metadata-0" in response.read().decode()
+
+
+def test_mounts_and_idle_status_page_follow_a_scripted_move_of_all_members():
     names = start_and_list_leader_last()
+    spawn_node("web", "web")
+    wait_until(lambda: "http://" in read_log("web"), 60, "the start of the status page")
     replace_members(names, start_new_members(5))
     assert_mounts_work("directory")
+    wait_until(has_page_metadata_members, 60, "the new members on the status page")
 
 
 def test_former_member_hides_no_current_one():

@@ -172,6 +172,27 @@ impl MemberStates {
         })
     }
 
+    /// Returns the diagnosis of a service that can elect no leader, because most of its members run with new directories.
+    fn diagnose_emptied_majority(&self) -> Option<Diagnosis> {
+        let member_names: BTreeMap<_, _> = self.iter_members().collect();
+        let is_emptied = |address| self.states.get(address).is_some_and(|state| state.member_names.is_empty());
+        let emptied_members = member_names.iter().filter(|(address, _)| is_emptied(**address));
+        let names: BTreeSet<_> = emptied_members.map(|(_, name)| (*name).clone()).collect();
+        if names.len() <= member_names.len() / 2 || self.states.values().any(|state| state.is_leader) {
+            return None;
+        }
+        let (kind, restore_arguments) = match self.service {
+            Service::Map => (DiagnosisKind::MapUnavailable, "map"),
+            Service::Metadata => (DiagnosisKind::MetadataUnavailable, "namespace FILE"),
+        };
+        let message = format!("Most members of the {} service are empty: {}.", self.service, join_names(&names));
+        let remedy = format!(
+            "Start them on their original disks. If those are lost, stop all members, move the other directories away, \
+             start all members empty, and run `epochfs restore {restore_arguments}`."
+        );
+        Some(Diagnosis { kind, server_names: Vec::from_iter(names), message, remedy })
+    }
+
     fn diagnose_missing_map_leader(&self, error: &anyhow::Error) -> Diagnosis {
         let silent_members = self.iter_members().filter(|(address, _)| !self.states.contains_key(*address));
         let names: BTreeSet<_> = silent_members.map(|(_, name)| name.clone()).collect();
@@ -233,8 +254,13 @@ impl AdminClient {
         let map_diagnosis = match result {
             Ok(Ok(mut view)) => {
                 let (map, metadata) = tokio::join!(self.fetch_member_states(Service::Map), fetch_metadata_states());
-                let diagnoses =
-                    [metadata.diagnose_wait(), map.diagnose_full_members(), metadata.diagnose_full_members()];
+                let has_metadata_leader = view.members.iter().any(|member| member.service == Service::Metadata);
+                let diagnoses = [
+                    metadata.diagnose_emptied_majority().filter(|_| !has_metadata_leader),
+                    metadata.diagnose_wait(),
+                    map.diagnose_full_members(),
+                    metadata.diagnose_full_members(),
+                ];
                 diagnoses.into_iter().flatten().for_each(|diagnosis| view.add_diagnosis(diagnosis));
                 diagnose_small_services(&view.members).into_iter().for_each(|diagnosis| view.add_diagnosis(diagnosis));
                 return Ok(view);
@@ -244,6 +270,7 @@ impl AdminClient {
                 map => map
                     .diagnose_wait()
                     .or_else(|| map.diagnose_empty_members())
+                    .or_else(|| map.diagnose_emptied_majority())
                     .or_else(|| Some(map.diagnose_missing_map_leader(&error))),
             },
             Err(map) => map.diagnose_wait().or_else(|| map.diagnose_empty_members()),

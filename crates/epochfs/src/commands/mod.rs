@@ -49,7 +49,7 @@ pub enum Command {
     Init(init::InitArguments),
     /// Run one node in the foreground
     Serve(serve::ServeArguments),
-    /// Create a new cluster, once its nodes run
+    /// Create a new cluster, once its nodes run, or replace its certificate authority
     #[command(subcommand)]
     Cluster(cluster::ClusterCommand),
     /// Mount the file system
