@@ -72,6 +72,8 @@ pub(crate) struct Directory {
     pub live_bytes: AtomicU64,
     /// Number of probes that it has passed.
     pub probe_count: AtomicU64,
+    /// The cause for which its probes keep failing, while the store cannot continue without it.
+    pub probe_error: Mutex<Option<String>>,
 }
 
 impl Directory {
@@ -88,6 +90,7 @@ impl Directory {
             read_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_READS)),
             live_bytes: AtomicU64::new(0),
             probe_count: AtomicU64::new(0),
+            probe_error: Mutex::new(None),
         }
     }
 

@@ -105,10 +105,10 @@ impl Log {
         self.space_signal.notify_one();
     }
 
-    /// Waits until the store can continue without one of its directories.
-    async fn wait_for_roster(&self) {
+    /// Waits until the store has format version 4, and at least `directory_count` directories.
+    async fn wait_for_roster(&self, directory_count: usize) {
         let mut changes = self.changes.subscribe();
-        while !(self.state.lock().has_roster && self.files.directories.len() > 1) {
+        while !(self.state.lock().has_roster && self.files.directories.len() >= directory_count) {
             changes.changed().await.expect("self owns the sender");
         }
     }
@@ -129,20 +129,22 @@ pub(crate) fn probe_disk(disk: &dyn Disk) -> Result<(), StoreError> {
 }
 
 pub(crate) async fn probe_directory(log: Arc<Log>, directory: Arc<Directory>) -> Result<Infallible, StoreError> {
-    log.wait_for_roster().await;
+    log.wait_for_roster(1).await;
+    let mut has_failed = false;
     while directory.is_writable() {
         sleep(log.geometry.hang_timeout / PROBES_PER_TIMEOUT).await;
-        // A directory that the store needs fails it only with a write that a commit needs.
-        if let Ok(Some(())) = log.run_write(&directory, OperationKind::Probe, |disk| probe_disk(&**disk)).await {
-            directory.probe_count.fetch_add(1, Ordering::Relaxed);
-        }
+        // A directory that the store needs fails it only with a write that a commit needs. Two errors are a stall.
+        let result = log.run_write(&directory, OperationKind::Probe, |disk| probe_disk(&**disk)).await;
+        directory.probe_count.fetch_add(u64::from(matches!(result, Ok(Some(())))), Ordering::Relaxed);
+        let has_failed_before = std::mem::replace(&mut has_failed, result.is_err());
+        *directory.probe_error.lock() = result.err().filter(|_| has_failed_before).map(|error| error.describe_cause());
     }
     std::future::pending().await
 }
 
 /// Fails each directory that hangs while half of the others work, and ends the waits for it.
 pub(crate) async fn detect_hangs(log: Arc<Log>) -> Result<Infallible, StoreError> {
-    log.wait_for_roster().await;
+    log.wait_for_roster(2).await;
     let (mut detector, directories) = (StallDetector::new(log.clone()), &log.files.directories);
     // For each directory, the probe counts of all directories at the start of its stall.
     let mut initial_counts = Vec::<Vec<u64>>::new();

@@ -13,6 +13,9 @@ use crate::log::tail::Log;
 /// Longest step of the detector's clock, so that a pause of the process does not count as a stall.
 const MAX_CLOCK_STEP: Duration = Duration::from_millis(500);
 
+/// A probe that hangs for this multiple of the hang timeout, without failing its directory, is a stall.
+const PROBE_TIMEOUT_FACTOR: u32 = 2;
+
 /// Each kind has its own counters, because the others can go on completing while it hangs.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum OperationKind {
@@ -20,7 +23,7 @@ pub(crate) enum OperationKind {
     Write,
     Sync,
     JournalWrite,
-    /// A short operation in the background. It can fail its directory, but is no stall of the store.
+    /// A short operation in the background. It can fail its directory, but is a stall of the store only after a long time.
     Probe,
     /// It can take any time.
     Snapshot,
@@ -90,6 +93,8 @@ pub struct StallDetector {
     refusal_duration: Option<Duration>,
     /// Time for which a write has waited for space in its file system.
     shortage_duration: Option<Duration>,
+    /// Time for which the probes of a directory that the store needs have failed.
+    probe_failure_duration: Option<Duration>,
 }
 
 impl StallDetector {
@@ -100,6 +105,7 @@ impl StallDetector {
             observations: Vec::new(),
             refusal_duration: None,
             shortage_duration: None,
+            probe_failure_duration: None,
         }
     }
 
@@ -156,12 +162,22 @@ impl StallDetector {
             duration,
             cause: format!("the file system of {} is full", directories[index].name),
         });
+        // An idle store has no other operation that would show the failure of its last directory.
+        let probe_error = directories.iter_writable().find_map(|directory| directory.probe_error.lock().clone());
+        self.probe_failure_duration = probe_error.as_ref().map(|_| advance(self.probe_failure_duration));
+        let probe_failure =
+            self.probe_failure_duration.zip(probe_error).map(|(duration, cause)| Stall { duration, cause });
+        let max_probe_duration = PROBE_TIMEOUT_FACTOR * self.log.geometry.hang_timeout;
+        let observed_directories = directories.iter_writable().filter(|item| item.index < self.observations.len());
+        let hung_probes = observed_directories.filter_map(|directory| {
+            self.find_stall(directory.index, OPERATION_NAMES.len()).filter(|stall| stall.duration >= max_probe_duration)
+        });
         // Only reads wait for a failed directory, and none for a hung one.
         let operations = directories.iter().take(self.observations.len()).filter_map(|directory| {
             let kind_count = if directory.is_writable() { OperationKind::Probe as usize } else { 1 };
             self.find_stall(directory.index, kind_count).filter(|_| !directory.is_hung())
         });
-        let stalls = refusal.into_iter().chain(operations).chain(shortage);
+        let stalls = refusal.into_iter().chain(operations).chain(shortage).chain(probe_failure).chain(hung_probes);
         stalls.max_by_key(|stall| stall.duration).filter(|stall| !stall.duration.is_zero())
     }
 }
