@@ -12,7 +12,7 @@ describes the present, and [known issues](../docs/users/known-issues.md) lists t
 - [A member reserves a group before it copies any of it](design/backfill-reservations.md)
 - [The baseline, and the targets against it](design/baseline.md)
 - [Bounded verification](design/bounded-verification.md)
-- [Immutable files through the kernel's cache](design/cached-reads.md)
+- [Immutable files through the kernel's cache (reverted)](design/cached-reads.md)
 - [Cached data across `close`](design/cached-versions.md)
 - [The client's write order and retries](design/client-writes.md)
 - [Conversion and release of coded extents](design/coded-conversion.md)

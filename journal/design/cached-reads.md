@@ -46,3 +46,8 @@ The kernel reads ahead beyond each slab, and hides the stride from the client's 
 The page guard starts to drop pages earlier the more a mount has read. By its schedule, a mount that has cached tens of GiB drops them between two renewals.
 
 **Tests.** The scenario `flag_changes_beside_pins` fails without `FlagPin`. `test_cached_reads.py` covers the kernel, the replacement of a mount and its eviction.
+
+## Removed again
+
+The second attempt is in `885f776a`, and `c36fedd6` removes it. It changed encodings and applies of a released version, made `chattr -i` wait for
+readers, and slowed one pass over a large file to 0.4 times its rate. Its tests went with it.
