@@ -331,6 +331,30 @@ fn measurement_lowers_the_usage_of_a_sparse_file_only_to_an_upper_bound() {
     assert_eq!(correct_estimate(&mut namespace, estimate, 10), 1000, "the evicted writer has uncommitted writes");
 }
 
+/// An expected failure: a restore counts each file with its whole size, and has none of them measured.
+#[test]
+#[should_panic(expected = "no measurement is due")]
+fn restored_sparse_file_counts_with_its_stored_bytes() {
+    let mut namespace = Namespace::new(FeatureVersion::LATEST);
+    namespace.set_quota(InodeId::ROOT, limit_bytes(100));
+    let handle = namespace.open_path("/file", Access::Write).unwrap();
+    let commit = SizeCommit { written_bytes: 10, ..namespace.fixture.build_commit(handle, 1000) };
+    namespace.fixture.close_file(handle, Some(commit));
+    let mut reader = BackupReader::new(1, load_rows(&namespace.fixture.database));
+    let mut restored = Namespace::new(FeatureVersion::LATEST);
+    for index in 0.. {
+        let part = Part::decode(&reader.read_part(index).unwrap().encode(FeatureVersion::LATEST)).unwrap();
+        let is_last = part.is_last();
+        restored.fixture.apply(Change::RestorePart(Box::new(part))).unwrap();
+        if is_last {
+            break;
+        }
+    }
+    let (used_bytes, _) = restored.get_usage(InodeId::ROOT);
+    let has_estimates = restored.fixture.state.may_have_estimates(InodeId::ROOT).unwrap();
+    assert!(used_bytes == 10 || has_estimates, "used_bytes is {used_bytes}, and no measurement is due");
+}
+
 #[test]
 fn count_of_a_large_tree_survives_renames_and_a_restore() {
     const FILE_COUNT: u64 = 2500;
