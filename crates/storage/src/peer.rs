@@ -18,7 +18,7 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
 
 use crate::failure_log::FailureLog;
-use crate::node::Node;
+use crate::node::{HOLD_TIMEOUT, Node};
 use crate::read::confirmation::ConfirmationRequest;
 use crate::space::admission::PeerSpace;
 use crate::write::admission::PeerLag;
@@ -28,6 +28,10 @@ use crate::write::window::Window;
 pub const OVERDUE_INTERVAL: Duration = Duration::from_millis(400);
 /// Time after which a ping without an answer is reported. A later answer withdraws the report.
 const PING_TIMEOUT: Duration = Duration::from_secs(1);
+/// Time for which a peer must stay silent after a client's failed probe, before pings test it.
+///
+/// Congestion makes many clients probe, and must not turn their probes into failure reports.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(4);
 /// Time for which a failed ping is reported, unless a later one succeeds.
 const FAILURE_LIFETIME: Duration = Duration::from_secs(2);
 /// Number of failed transfers of payloads from which the link is reported, although pings pass.
@@ -55,6 +59,7 @@ pub struct Peer {
     pub durable_notices: Batcher<(GroupIndex, Version), ()>,
     pub space_releases: Batcher<u64, ()>,
     pings: Batcher<(), ()>,
+    silence_checks: Batcher<(), ()>,
     health: Mutex<Health>,
     failure_log: FailureLog,
     /// See [`Peers::wait_for_refusal`].
@@ -176,6 +181,25 @@ impl Peer {
     /// Starts a ping after a request has failed or is overdue. The heartbeat reports a ping that fails.
     pub fn suspect_failure(self: &Arc<Self>) {
         drop(self.start_ping());
+    }
+
+    /// Returns whether the peer answers a probe for a client, whose request may be the only one that needs the peer.
+    ///
+    /// Only this server's own pings can lead to a failure report, so a client that is cut off excludes nobody.
+    pub async fn send_probe(self: &Arc<Self>) -> bool {
+        let is_answered = self.control.call(&Ping::new(self.server_id), HOLD_TIMEOUT).await == Ok(Ok(()));
+        if !is_answered {
+            let peer = self.clone();
+            drop(self.silence_checks.submit((), move |waiters| peer.clone().check_silence(waiters)));
+        }
+        is_answered
+    }
+
+    async fn check_silence(self: Arc<Self>, waiters: Vec<()>) -> Vec<()> {
+        if self.control.call(&Ping::new(self.server_id), SILENCE_TIMEOUT).await != Ok(Ok(())) {
+            self.suspect_failure();
+        }
+        waiters
     }
 
     /// Calls a method that can take long, and gives up early if the peer stops answering pings.
@@ -313,6 +337,7 @@ impl Peers {
                     durable_notices: Batcher::default(),
                     space_releases: Batcher::default(),
                     pings: Batcher::default(),
+                    silence_checks: Batcher::default(),
                     health: Mutex::default(),
                     failure_log: FailureLog::default(),
                     refused: self.peer_refused.clone(),

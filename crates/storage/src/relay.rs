@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use epochfs_protocol::Method;
-use epochfs_protocol::peer::{FetchExtents, GetLogEnds, ListExtents, Ping, StageTails};
+use epochfs_protocol::peer::{FetchExtents, GetLogEnds, ListExtents, StageTails};
 use epochfs_protocol::peer_relay::PeerRelayed;
 use epochfs_protocol::relay::{ProbeServer, Relayable, Relayed};
 use epochfs_runtime::{attach_permit, record_coverage};
@@ -33,7 +33,7 @@ impl Relay {
 
     pub async fn handle_probe_server(self: Arc<Self>, ProbeServer { server_id, .. }: ProbeServer) -> bool {
         match self.node.peers.get_peer(server_id) {
-            Some(peer) => peer.control.call(&Ping::new(server_id), HOLD_TIMEOUT).await == Ok(Ok(())),
+            Some(peer) => peer.send_probe().await,
             None => server_id == self.node.identity.server_id,
         }
     }
