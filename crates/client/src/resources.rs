@@ -23,6 +23,8 @@ const SOURCE_QUERY_INTERVAL: Duration = Duration::from_secs(5);
 pub(crate) struct Resources {
     pub options: ClientOptions,
     metadata: ServiceClient,
+    /// Opens the connections of the renewals, which must not wait behind the requests of `metadata`.
+    renewal_endpoint: Endpoint,
     _connection_task: Task,
     _routing_source_task: Task,
     pub storage: StorageClient,
@@ -42,11 +44,13 @@ impl Resources {
         // The task of a request continues on that thread, so a reply wakes no worker.
         let executor = get_read_executor(get_random_u64() as usize);
         let metadata = ServiceClient::new(endpoint.new_on_executor(executor), options.metadata_addresses.clone());
+        let renewal_endpoint = endpoint.new_isolated();
         let storage = StorageClient::new(endpoint, options.map_addresses.clone());
         Self {
             _routing_source_task: spawn_owned(replace_routing_sources(metadata.clone(), storage.clone())),
             _connection_task: spawn_owned(metadata.clone().maintain_standby_connections()),
             metadata,
+            renewal_endpoint,
             storage,
             cancelled_calls: CancelledCalls::default(),
             guard_token: Arc::default(),
@@ -62,6 +66,11 @@ impl Resources {
     /// Returns the size of the parts in which a large write takes its share of the write buffer.
     pub fn get_segment_bytes(&self) -> u64 {
         (self.options.write_buffer_bytes / 4).min(MAX_SEGMENT_BYTES) / BLOCK_SIZE_BYTES * BLOCK_SIZE_BYTES
+    }
+
+    /// Returns a client of the metadata service that shares no connection with [`Self::call_metadata`].
+    pub fn create_renewal_client(&self) -> ServiceClient {
+        ServiceClient::new(self.renewal_endpoint.clone(), self.metadata.get_addresses())
     }
 
     /// Sends `request` to the metadata service until it has a result.

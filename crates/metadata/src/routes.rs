@@ -198,6 +198,7 @@ impl Routes<'_> {
             |leader, query| async move { leader.read_directory(query).await },
         );
         self.add_method("lookup_batch", |leader, request: WithLeases<LookupBatch>| async move {
+            leader.record_request(request.session_id);
             leader.lookup_batch(request).await
         });
         self.add_method(
@@ -219,6 +220,7 @@ impl Routes<'_> {
         F: Future<Output = RequestResult<T>> + Send + 'static,
     {
         self.add_method(name, move |leader, WithLeases { session_id, cursor, query }| async move {
+            leader.record_request(session_id);
             let scope = get_scope(&query);
             match separate_refusal(handler(leader.clone(), query).await)? {
                 Err(error) if error != MetadataError::NotFound => Err(error.into()),
@@ -320,6 +322,7 @@ impl Routes<'_> {
             if let Err(error) = leader.check_not_suspended() {
                 return reply.send(Ok(Err(error)));
             }
+            leader.record_request(session_id);
             let on_result = move |reply: Reply<M>, result| match result {
                 Ok(Applied::Complete(outcome)) => reply.send(Ok(Ok(outcome))),
                 Err(error) => reply.send(Ok(Err(error))),
@@ -335,6 +338,9 @@ impl Routes<'_> {
     fn add_batch_method(&mut self) {
         self.add_handler("mutate", |MutateBatch(requests), reply| {
             let leader = reply.leader.clone();
+            if let Some((request, _)) = requests.first() {
+                leader.record_request(request.session_id);
+            }
             match leader.check_not_suspended() {
                 Ok(()) => leader.start_mutation_batch(requests, |results| reply.send(Ok(Ok(results)))),
                 Err(error) => reply.send(Ok(Err(error))),

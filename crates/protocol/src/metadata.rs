@@ -19,7 +19,8 @@
 //!
 //! A client keeps one [`PollSession`] in flight at all times. Each reply extends the session's validity to `timeout`
 //! after the moment at which the client first *sent* that request, on `CLOCK_BOOTTIME`. The client uses its leases only
-//! while the session is valid. A new leader restarts all timeouts.
+//! while the session is valid. A new leader restarts all timeouts. Polls have a connection of their own. The arrival of
+//! a mutation or a [`WithLeases`] also restarts the leader's timeout, but does not extend the validity.
 //!
 //! After the timeout the service refuses the session's requests, evicts it through the map service, and only then
 //! releases its handles and locks. Every later grant has a `minimum_epoch` at which storage servers refuse the evicted

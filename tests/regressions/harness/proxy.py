@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import math
 import os
 import socket
 import struct
@@ -14,18 +15,18 @@ from harness.processes import start_process, wait_until
 PROXY_PORT, SO_ORIGINAL_DST, CHUNK_BYTES = 7300, 80, 16 * KIB
 
 
-async def forward_bytes(reader, writer, get_delay):
+async def forward_bytes(reader, writer, get_delay, get_rate=lambda: math.inf):
     try:
-        while data := await reader.read(CHUNK_BYTES):
+        while not writer.is_closing() and (data := await reader.read(int(min(CHUNK_BYTES, get_rate() / 4)))):
             while (delay := get_delay()) is None:
                 await asyncio.sleep(0.01)
-            await asyncio.sleep(delay)
+            await asyncio.sleep(delay + len(data) / get_rate())
             writer.write(data)
     finally:
         writer.close()
 
 
-async def serve_proxy(listener, get_delay, request_delay):
+async def serve_proxy(listener, get_delay, request_delay, get_request_rate):
     connection_indexes = itertools.count()
 
     async def forward_connection(client_reader, client_writer):
@@ -34,7 +35,7 @@ async def serve_proxy(listener, get_delay, request_delay):
         port, host = struct.unpack_from("!H4s", address, 2)
         reader, writer = await asyncio.open_connection(socket.inet_ntoa(host), port)
         await asyncio.gather(
-            forward_bytes(client_reader, writer, lambda: request_delay),
+            forward_bytes(client_reader, writer, lambda: request_delay, get_request_rate),
             forward_bytes(reader, client_writer, lambda: get_delay(index)),
             return_exceptions=True,
         )
@@ -42,13 +43,14 @@ async def serve_proxy(listener, get_delay, request_delay):
     await (await asyncio.start_server(forward_connection, sock=listener)).serve_forever()
 
 
-def mount_behind_proxy(node_names, get_delay, request_delay=0):
+def mount_behind_proxy(node_names, get_delay, request_delay=0, get_request_rate=lambda: math.inf):
     """Returns the mount point. Each chunk from `node_names` is delayed by `get_delay(connection_index)` seconds.
 
     While that returns None, the chunk is held. Each chunk to them is delayed by `request_delay` seconds.
+    Each connection sends at most `get_request_rate()` bytes per second to them.
     """
     listener = socket.create_server(("127.0.0.1", PROXY_PORT))
-    start_process(lambda: asyncio.run(serve_proxy(listener, get_delay, request_delay)))
+    start_process(lambda: asyncio.run(serve_proxy(listener, get_delay, request_delay, get_request_rate)))
     ports = ", ".join(get_node(name)["address"].split(":")[1] for name in node_names)
     apply_rules(f"""table ip proxy {{
         chain output {{

@@ -4,9 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use epochfs_protocol::metadata::{
-    CloseSession, ConfirmInvalidation, Notification, NotificationCursor, PollSession, ReportSize,
+    ATTEMPT_TIMEOUT, CloseSession, ConfirmInvalidation, Notification, NotificationCursor, PollSession, ReportSize,
 };
-use epochfs_runtime::{get_boot_time, get_wall_time, record_coverage, spawn};
+use epochfs_runtime::{get_boot_time, get_wall_time, record_coverage, spawn, spawn_owned};
 use epochfs_transport::TransportError;
 use epochfs_types::{FeatureVersion, RequestId};
 use futures::StreamExt;
@@ -65,6 +65,8 @@ impl Session {
     /// Polls until the session has ended, and then invalidates what it has cached.
     async fn run_renewals(self: &Arc<Self>, mut cursor: NotificationCursor) {
         let mut is_refused = false;
+        let service = self.resources.create_renewal_client();
+        let _connection_task = spawn_owned(service.clone().maintain_standby_connections());
         let mut rate_meter = RateMeter::new(get_boot_time(), self.resources.storage.get_statistics());
         while self.check_active().is_ok() {
             let (sent_at, wall_sent_at) = (get_boot_time(), get_wall_time());
@@ -76,7 +78,8 @@ impl Session {
                 rates: Some(rate_meter.measure_rates(sent_at, self.resources.storage.get_statistics())),
                 load_report: self.resources.job_loads.lock().report.take(),
             };
-            let Ok(result) = self.run_until_ended(self.resources.call_metadata(&request)).await else { break };
+            let poll = async { Ok::<_, Error>(service.call_leader(&request, ATTEMPT_TIMEOUT).await??) };
+            let Ok(result) = self.run_until_ended(poll).await else { break };
             match self.observe_result(result) {
                 Ok(renewal) => {
                     self.record_renewal(

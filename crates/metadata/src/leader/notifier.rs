@@ -22,6 +22,8 @@ const MAX_NOTIFICATION_COUNT: usize = 4096;
 struct SessionLink {
     timeout: Duration,
     last_renewal_time: Instant,
+    /// The arrival of a request delays the timeout, but does not extend the validity that the client assumes.
+    last_request_time: Instant,
     rates: Option<TransferRates>,
     is_renewable: bool,
     /// Unacknowledged notifications. Apart from hints, a handle has at most one of each kind.
@@ -34,11 +36,18 @@ impl SessionLink {
         Self {
             timeout,
             last_renewal_time: Instant::now(),
+            last_request_time: Instant::now(),
             rates: None,
             is_renewable: true,
             queue: VecDeque::new(),
             acknowledged_count: 0,
         }
+    }
+
+    /// Requests do not delay an eviction that has been ordered.
+    fn has_timed_out(&self, time: Instant) -> bool {
+        let is_overdue = |start_time| time.duration_since(start_time) > self.timeout;
+        is_overdue(self.last_renewal_time) && (!self.is_renewable || is_overdue(self.last_request_time))
     }
 }
 
@@ -141,6 +150,13 @@ impl Notifier {
         Ok(link.timeout)
     }
 
+    /// Records that a request of the session has arrived, which shows that its client runs.
+    pub fn record_request(&self, session_id: SessionId) {
+        if let Some(link) = self.links.lock().get_mut(&session_id) {
+            link.last_request_time = Instant::now();
+        }
+    }
+
     /// Lets the session time out with its leases. By then its client no longer trusts its cache, even if it is paused or cut off.
     pub fn refuse_renewals(&self, session_id: SessionId) {
         if let Some(link) = self.links.lock().get_mut(&session_id) {
@@ -177,7 +193,31 @@ impl Notifier {
     /// Returns the sessions that had timed out at `time`, and refuses their renewals from now on.
     pub fn expire_sessions(&self, time: Instant) -> Vec<SessionId> {
         let mut links = self.links.lock();
-        let expired_links = links.extract_if(.., |_, link| time.duration_since(link.last_renewal_time) > link.timeout);
+        let expired_links = links.extract_if(.., |_, link| link.has_timed_out(time));
         expired_links.map(|(session_id, _)| session_id).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SECOND: Duration = Duration::from_secs(1);
+
+    #[test]
+    fn requests_delay_only_the_timeout_of_a_renewable_session() {
+        let start_time = Instant::now();
+        for (renewal_seconds, request_seconds, is_renewable, expected_seconds) in
+            [(0, 0, true, 11), (0, 7, true, 18), (7, 0, true, 18), (0, 7, false, 11), (7, 0, false, 18)]
+        {
+            let link = SessionLink {
+                last_renewal_time: start_time + renewal_seconds * SECOND,
+                last_request_time: start_time + request_seconds * SECOND,
+                is_renewable,
+                ..SessionLink::new(10 * SECOND)
+            };
+            let timeout_seconds = (0..30).find(|seconds| link.has_timed_out(start_time + *seconds * SECOND));
+            assert_eq!(timeout_seconds, Some(expected_seconds));
+        }
     }
 }

@@ -7,6 +7,7 @@ use epochfs_protocol::metadata::{
     PollSession, SessionGrant, SessionRenewal,
 };
 use epochfs_runtime::{get_wall_time, record_coverage};
+use epochfs_types::SessionId;
 use futures::future::try_join_all;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -45,9 +46,15 @@ impl Leader {
         })
     }
 
+    /// Delays the timeout of `session_id`, because a request of it has arrived.
+    pub fn record_request(&self, session_id: SessionId) {
+        self.notifier.record_request(session_id);
+    }
+
     pub async fn poll_session(&self, request: PollSession) -> RequestResult<SessionRenewal> {
         let PollSession { session_id, cursor, is_urgent, supported_version, rates, load_report } = request;
         let start_time = Instant::now();
+        self.record_request(session_id);
         // Any later leader starts its timeouts after this confirmation, and so after the client sent the request.
         self.confirm_leadership().await?;
         // A later confirmation can be one that shows a restore.
