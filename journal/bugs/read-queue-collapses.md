@@ -1,0 +1,13 @@
+# Reads that wait for over 60 s are repeated (open)
+
+**Found by** a model tester.
+
+**Symptom.** With reads for which twelve healthy disks need 134 s, 150 of 384 had finished after 300 s, and the servers had read 2.2 times their bytes.
+With a longer queue, reads of intact data failed with `EIO`. The health stayed `ok`.
+
+**Cause.** `REPLY_TIMEOUT` ignores the server's queue reports, and the holder then counts as unreachable. Servers still execute abandoned reads, and
+nothing limits the reads of all clients together.
+
+**State.** No fix was attempted; see [the plan](../design/overload.md).
+
+**Test.** `tests/regressions/overload/test_read_queue.py`, an expected failure. It shows the repeated reads with three servers, and does not wait for `EIO`.
