@@ -24,3 +24,6 @@ The rule for other requests has only the unit test `requests_delay_only_the_time
 **Cost.** Each metadata member has two connections for each client instead of one, and the leader gets twice the queries of its members. The other requests no longer
 learn of a new leader from the renewals. If the old one is silent, an idle client's first call can therefore take 4 s longer during the next seconds.
 Neither cost was measured.
+
+The change shifted the simulator's seeds, and none of 400 then detected the absence of `WholeReadRetry`. Only one had before, because the scenario's overwrite waited for the
+reader's lease. `overwrite_during_a_coded_read` now ends that lease first, and 20 of 20 seeds detect it.

@@ -88,6 +88,12 @@ pub async fn overwrite_during_a_coded_read(injector: Arc<Injector>) {
     let (writer_file, reader_file) =
         (run_without_error(&writer, open_file).await, run_without_error(&reader, open_file).await);
     let (offset, new_data) = (write.get_address().offset, generate_data(cluster, DEFAULT_LENGTH));
+    // This write ends the reader's lease. Otherwise the overwrite would recall it, and wait for the read.
+    let writer_file = run_without_error(&writer, |_| async move {
+        writer_file.write(offset + STRIPE_BYTES - 1, vec![1].into()).await?;
+        writer_file.sync().await.map(|()| writer_file)
+    })
+    .await;
     let overwrite = async {
         sleep(MESSAGE_DELAY / 5).await;
         let data = new_data.clone().into();
