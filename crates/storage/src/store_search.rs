@@ -19,6 +19,8 @@ use crate::node::CALL_TIMEOUT;
 use crate::{Error, Options};
 
 const RETRY_DELAY: Duration = Duration::from_millis(500);
+/// Marks a directory that a start has found empty, until it has a store. It tells the directory from a drained one.
+const UNUSED_MARKER_NAME: &str = "unused";
 
 /// The directories that a start has examined.
 struct StoreSearch<'a> {
@@ -51,6 +53,7 @@ pub async fn open_store(
         }
     }
 
+    let drained_names = mark_unused_directories(&directories).await;
     let query = query_directories(&options.name, endpoint, map_service);
     let record = match &open_error {
         Some(_) => timeout(CALL_TIMEOUT, query).await.ok().and_then(Result::ok).flatten(),
@@ -59,6 +62,7 @@ pub async fn open_store(
     if let Some(RecordedDirectories { store_id, mount_points: recorded_mount_points, .. }) = &record {
         let directory_names = recorded_mount_points.keys().cloned().collect();
         if let Some(store) = search.open_located_store(StoreLocation { store_id: *store_id, directory_names }).await? {
+            remove_unused_markers(&directories).await;
             return Ok((store, mount_points));
         }
     }
@@ -70,14 +74,48 @@ pub async fn open_store(
             mount_points.extend(get_named_mount_point(&directory.disk));
             added_disks.extend(directory.label.is_none().then(|| directory.disk.clone()));
         }
-        check_drained_directories(&options.name, &directories, &record)?;
+        check_drained_directories(&options.name, &drained_names, &record)?;
     }
     let store = Store::open([search.configured_disks, added_disks.clone()].concat(), options.store.clone()).await?;
+    remove_unused_markers(&directories).await;
     if !added_disks.is_empty() {
         // Only a roster names directories that are not configured.
         store.raise_format_version(FeatureVersion::V4).await?;
     }
     Ok((store, mount_points))
+}
+
+/// Returns the disks of the local file system that have no label.
+fn list_unlabeled_disks(directories: &[InspectedDirectory]) -> Vec<Arc<dyn Disk>> {
+    let directories = directories.iter().filter(|item| item.label.is_none() && item.disk.get_mount_point().is_some());
+    directories.map(|directory| directory.disk.clone()).collect()
+}
+
+/// Marks the directories that were empty before this start. Returns the names of the others without a label or marker.
+async fn mark_unused_directories(directories: &[InspectedDirectory]) -> Vec<String> {
+    let mut drained_names = Vec::new();
+    for disk in list_unlabeled_disks(directories) {
+        let name = disk.get_name();
+        let is_unused = tokio::task::spawn_blocking(move || {
+            if !disk.was_empty_at_open() {
+                return disk.open_existing_file(UNUSED_MARKER_NAME).is_ok();
+            }
+            if let Err(error) = disk.open_file(UNUSED_MARKER_NAME).and_then(|_| disk.sync_directory()) {
+                tracing::warn!(%error, directory = disk.get_name(), "cannot mark the directory as unused");
+            }
+            true
+        });
+        drained_names.extend((!is_unused.await.unwrap_or(false)).then_some(name));
+    }
+    drained_names
+}
+
+async fn remove_unused_markers(directories: &[InspectedDirectory]) {
+    for disk in list_unlabeled_disks(directories) {
+        // A drained directory has no marker, and the store detects a failed disk itself.
+        let remove_marker = move || disk.remove_file(UNUSED_MARKER_NAME).and_then(|()| disk.sync_directory());
+        let _ = timeout(CALL_TIMEOUT, tokio::task::spawn_blocking(remove_marker)).await;
+    }
 }
 
 fn get_named_mount_point(disk: &Arc<dyn Disk>) -> Option<(String, String)> {
@@ -143,14 +181,13 @@ impl StoreSearch<'_> {
 /// Refuses a directory that a drain may have emptied without a trace of its successors, as release c66a8388 does.
 fn check_drained_directories(
     server_name: &str,
-    directories: &[InspectedDirectory],
+    drained_names: &[String],
     record: &RecordedDirectories,
 ) -> Result<(), StoreError> {
-    let is_drained = |directory: &&InspectedDirectory| directory.label.is_none() && !directory.disk.was_empty_at_open();
-    match directories.iter().find(is_drained).filter(|_| !record.is_complete) {
+    match drained_names.first().filter(|_| !record.is_complete) {
         None => Ok(()),
-        Some(directory) => Err(StoreError::WrongDirectory {
-            directory: directory.disk.get_name(),
+        Some(name) => Err(StoreError::WrongDirectory {
+            directory: name.clone(),
             reason: format!(
                 "has been used, and has no data. After `epochfs disk drain`, the store of {server_name} is in the \
                  directories of `epochfs disk add`: append them to node.directories. To replace that store with an \

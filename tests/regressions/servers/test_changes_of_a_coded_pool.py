@@ -81,6 +81,20 @@ def test_larger_servers_add_space():
     assert set(read_files(file_names[::8], FILE_BYTES)) == {"ok"}
 
 
+def test_one_larger_server_stops_no_writes():
+    start_pool()
+    write_files(100, FILE_BYTES)
+    name = run_epochfs("local", "add-server", CLUSTER_DIRECTORY, "--standby").stdout.strip()
+    if not IS_CONTROL:
+        stop_nodes([name], signal.SIGTERM)
+        path = CLUSTER_DIRECTORY / f"{name}.toml"
+        path.write_text(re.sub(r"(?m)^capacity = .*", 'capacity = "288 MiB"', path.read_text()))
+        start_nodes([name])
+    wait_until(lambda: get_server(name)["is_up"], 60, "the new server")
+    run_epochfs("server", "add", name)
+    require_writes()
+
+
 def test_removal_of_a_lost_server_converts_no_data_under_the_policy():
     start_pool()
     os.mkdir(directory := get_mount_path(0, "archive"))

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use epochfs_map::{Server, ServerState, compute_replica_quotas, plan_placement};
+use epochfs_map::{RepairReserve, Server, ServerState, compute_replica_quotas, plan_placement};
 use epochfs_protocol::admin::{AdminRefusal, ChangeReport, ServerChange, ServerForecast};
 use epochfs_runtime::{Safeguard, is_safeguard_enabled};
 use epochfs_types::{FeatureVersion, REPLICA_COUNT, ServerId};
@@ -128,6 +128,7 @@ impl MapState {
     pub(super) fn check_copy_capacity(&self, servers: &ServerTable, converts_all: bool) -> Result<(), String> {
         let space = PoolSpace::new(self, &[]);
         let reserve = self.map.compute_repair_reserve(servers).filter(|reserve| reserve.has_spare_domains);
+        let reserve = reserve.map(|reserve| RepairReserve { permille: reserve.max_permille, ..reserve });
         let permanent_permille = space.get_permanent_permille();
         let (copy_permille, fragment_permille) = match reserve {
             None => (1000, 0),

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use epochfs_map::{ClusterMap, Server, ServerState};
 use epochfs_protocol::map::Capacity;
 use epochfs_runtime::{Safeguard, is_safeguard_enabled};
-use epochfs_types::{MAX_WIDTH, REPLICA_COUNT, ServerId};
+use epochfs_types::{MAX_WIDTH, PARITY_COUNT, REPLICA_COUNT, ServerId};
 
 use super::reserve_loans::{ReserveAccount, compute_loans};
 use super::{PoolSpace, ServerSpace};
@@ -30,9 +30,21 @@ pub(super) fn distribute_repair_reserve(map: &ClusterMap, servers: &mut BTreeMap
         space.server.is_in_service() && space.statistics.coding.repair_reserve_bytes.is_some()
     };
     let spaces = Vec::from_iter(servers.values_mut().filter(is_unreserved));
-    let Some(reserve) = spaces.first().and_then(|_| map.compute_repair_reserve(&map.servers)) else { return };
+    let Some(base_reserve) = spaces.first().and_then(|_| map.compute_repair_reserve(&map.servers)) else { return };
     let get_free_bytes =
         |space: &ServerSpace| space.statistics.available_bytes.saturating_add(space.get_repair_reserve_bytes());
+    // Larger servers raise the reserve only once they store more than the others.
+    let active_spaces = spaces.iter().filter(|space| space.server.state == ServerState::Active);
+    let mut sizes = Vec::from_iter(
+        active_spaces
+            .map(|space| (space.get_total_bytes().saturating_sub(get_free_bytes(space)), space.get_total_bytes())),
+    );
+    sizes.sort_unstable();
+    let (surviving_sizes, lost_sizes) = sizes.split_at(sizes.len().saturating_sub(PARITY_COUNT));
+    let reserve = base_reserve.cover_loss(
+        lost_sizes.iter().map(|(used_bytes, _)| *used_bytes).fold(0, u64::saturating_add),
+        surviving_sizes.iter().map(|(_, total_bytes)| *total_bytes).fold(0, u64::saturating_add),
+    );
     let accounts = Vec::from_iter(spaces.iter().map(|space| ReserveAccount {
         total_bytes: space.get_total_bytes(),
         free_bytes: get_free_bytes(space).saturating_sub(space.statistics.backfill_reserved_bytes),
@@ -45,6 +57,9 @@ pub(super) fn distribute_repair_reserve(map: &ClusterMap, servers: &mut BTreeMap
         space.reserve_loan_bytes = loan_bytes * i64::from(is_safeguard_enabled(Safeguard::ReserveLoan));
         let free_bytes = get_free_bytes(space);
         let reserve_bytes = account.share_bytes.saturating_sub_signed(space.reserve_loan_bytes).min(free_bytes);
+        // The server subtracts the loan from its share of `base_reserve`, which is all that its map shows.
+        let extra_bytes = account.share_bytes - base_reserve.scale_bytes(account.total_bytes);
+        space.reserve_loan_bytes = space.reserve_loan_bytes.saturating_sub_unsigned(extra_bytes);
         space.statistics.available_bytes = free_bytes - reserve_bytes;
         space.statistics.coding.repair_reserve_bytes = Some(reserve_bytes);
     }

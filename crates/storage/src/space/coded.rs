@@ -185,7 +185,8 @@ mod tests {
             (true, (10, 10), 20 * GIB),
             (false, (55, 20), 0),
         ] {
-            space.pool_reserve = Some(RepairReserve { permille: 200, has_spare_domains, has_full_width: true });
+            space.pool_reserve =
+                Some(RepairReserve { permille: 200, max_permille: 200, has_spare_domains, has_full_width: true });
             let usage = create_usage(replicated_gib, coded_gib, 30);
             space.update_reserve(&usage);
             assert_eq!(
