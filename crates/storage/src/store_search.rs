@@ -54,7 +54,7 @@ pub async fn open_store(
     }
 
     let drained_names = mark_unused_directories(&directories).await;
-    let query = query_directories(&options.name, endpoint, map_service);
+    let query = query_directories(&options.name, !mount_points.is_empty(), endpoint, map_service);
     let record = match &open_error {
         Some(_) => timeout(CALL_TIMEOUT, query).await.ok().and_then(Result::ok).flatten(),
         None => query.await?,
@@ -198,8 +198,11 @@ fn check_drained_directories(
 }
 
 /// Waits for the map service's record. It is `None` unless a server with `name` is in service.
+///
+/// Only directories with mount points are recorded. Without `has_mount_points`, a leader that has no record suffices.
 async fn query_directories(
     name: &str,
+    has_mount_points: bool,
     endpoint: &Endpoint,
     map_service: &ServiceClient,
 ) -> Result<Option<RecordedDirectories>, TransportError> {
@@ -217,7 +220,13 @@ async fn query_directories(
         let results =
             futures::future::join_all(channels.map(|item| async move { item.call(request, CALL_TIMEOUT).await })).await;
         if results.iter().any(|result| matches!(result, Err(TransportError::Incompatible(_)))) {
-            return Ok(Some(RecordedDirectories::default()));
+            if !has_mount_points {
+                return Ok(Some(RecordedDirectories::default()));
+            }
+            tracing::warn!(
+                "the configured directories have no data, and a map leader of the previous release cannot tell whether \
+                 the store is on added disks; waiting. Upgrade the map members, or append those disks to node.directories"
+            );
         }
         tokio::time::sleep(RETRY_DELAY).await;
     }

@@ -32,8 +32,8 @@ def start_upgraded_cluster():
     upgrade_nodes()
 
 
-def list_server_ids():
-    return re.findall(r"storage server started server_id=(\d+)", read_log("storage-0"))
+def list_server_ids(name="storage-0"):
+    return re.findall(r"storage server started server_id=(\d+)", read_log(name))
 
 
 def start_server():
@@ -56,18 +56,31 @@ def test_empty_server_starts_after_an_interrupted_start():
     assert start_server(), read_log("storage-0").splitlines()[-1]
 
 
-@pytest.mark.xfail(reason="known issue; the previous release reports no directories", strict=False)
-def test_store_on_an_added_disk_survives_a_leader_of_the_previous_release():
+def test_servers_without_data_wait_for_a_leader_of_this_release():
+    """storage-0 has its store on an added disk, and storage-1 has lost its store."""
     start_upgraded_cluster()
     os.mkdir(directory := STATE_DIRECTORY / "new-disk")
     run_epochfs("disk", "add", "storage-0", directory)
     run_epochfs("disk", "drain", "storage-0", get_data_directory("storage-0"), "--wait")
     wait_until(lambda: not os.path.exists(f"{get_data_directory('storage-0')}/label"), 60, "the erasure")
-    stop_nodes(["storage-0"], signal.SIGTERM)
-    empty_directories(["storage-0"])
+    stop_nodes(names := ["storage-0", "storage-1"], signal.SIGTERM)
+    empty_directories(names)
+    start_counts = {name: len(list_server_ids(name)) for name in names}
+
+    def has_started(name):
+        return len(list_server_ids(name)) > start_counts[name]
+
     if not IS_CONTROL:
         stop_nodes(list_names("map"), signal.SIGTERM)
         start_nodes(list_names("map"), binary=OLD_BINARY)
         find_leader_of_complete_service("map")
-    start_server()
-    assert len(set(list_server_ids())) == 1, "the store was replaced with an empty one"
+    for name in names:
+        serve_node("storage", name)
+    if not IS_CONTROL:
+        wait_until(
+            lambda: all(has_started(n) or "Upgrade the map members" in read_log(n) for n in names), 90, "queries"
+        )
+        stop_nodes(list_names("map"), signal.SIGTERM)
+        start_nodes(list_names("map"))
+    wait_until(lambda: all(map(has_started, names)), 90, "the starts")
+    assert [len(set(list_server_ids(name))) for name in names] == [1, 2]
