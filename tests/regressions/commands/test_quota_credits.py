@@ -4,7 +4,7 @@ import os
 import time
 from functools import partial
 
-from harness.cluster import get_mount_path, run_epochfs
+from harness.cluster import get_mount_path, run_epochfs, stop_nodes
 from harness.commands import create_quota_tree
 from harness.environment import KIB, MIB
 from harness.files import write_file
@@ -70,3 +70,19 @@ def test_fallocate_that_fits_returns_beside_a_log():
 
 def test_write_across_the_end_of_a_reservation_returns_beside_a_log():
     check_calls(append_lines, 2 * MIB, partial(write_output, 4 * MIB), "ok", "--reserve")
+
+
+def test_write_within_a_reservation_returns_beside_a_waiting_write_of_the_enclosing_tree():
+    start_shared_cluster("--session-timeout", "600s", mount_count=3)
+    scratch = create_quota_tree("scratch", "--bytes", LIMIT_BYTES)
+    create_quota_tree("scratch/reserved", "--reserve", LIMIT_BYTES // 2)
+    write_file(scratch / "old", bytes(LIMIT_BYTES - MIB))
+    # This mount fails while it has credit, and the write on the next one needs that credit.
+    write_file(get_mount_path(2, "scratch/log"), b"line\n")
+    stop_nodes(["mount-2"])
+    start_forked_call(partial(write_file, get_mount_path(1, "scratch/output"), bytes(MIB - 4 * KIB)))
+    # Nothing shows that the write waits. The small writes leave it its room, and the later ones follow its request.
+    for index in range(CALL_COUNT):
+        time.sleep(0.3)
+        write_line = partial(write_file, scratch / f"reserved/{index}", b"line\n")
+        assert run_forked_call(write_line, TIMEOUT_SECONDS) == "ok", f"call {index}"

@@ -1,14 +1,15 @@
 //! The credits that sessions spend on writes before their commits.
 //!
-//! Invariant: unless its limits were lowered, the usage and the credits of a scope add up to at most its limit. A write is
-//! refused only if the committed usage leaves no room for it, so credits never cause an early `EDQUOT`.
+//! Invariant: unless its limits were lowered, the usage and the credits of a scope add up to at most its limit, apart from
+//! what nested reservations cover. A write is refused only if the committed usage leaves no room for it, so credits never
+//! cause an early `EDQUOT`.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 
 use epochfs_protocol::metadata::{CreditRequest, InodeId, MetadataError, Notification, Operation, QuotaAccount};
 use epochfs_runtime::{Safeguard, is_safeguard_enabled, record_coverage};
-use epochfs_types::SessionId;
+use epochfs_types::{FeatureVersion, SessionId};
 use serde::{Deserialize, Serialize};
 
 use super::{Scope, Totals, Usage, get_account};
@@ -47,7 +48,7 @@ pub struct CreditDemand {
     pub account: QuotaAccount,
     pub inode_id: InodeId,
     pub range: Range<u64>,
-    /// The groups to which it adds credit. An allocation has none.
+    /// The groups to which it adds credit, and whose limits apply to it. An allocation has none.
     pub joined_groups: Vec<CreditGroup>,
     /// The groups whose credits it recalls.
     pub awaited_groups: Vec<CreditGroup>,
@@ -78,6 +79,12 @@ impl State {
         self.quotas.credits.get(&session_id).is_some_and(|credits| credits.bytes.contains_key(&account))
     }
 
+    /// The servers must not take the writes beyond a reservation for reserved ones, so its end needs a commit like a limit.
+    fn find_reservation_end(&self, scope: Scope) -> Option<i128> {
+        let end_bytes = i128::from(self.quotas.quotas[&scope.0].reserved_bytes);
+        (scope.1.is_none() && self.quotas.get_totals(scope).usage.bytes < end_bytes).then_some(end_bytes)
+    }
+
     fn find_room(&self, account: QuotaAccount, needed_bytes: u64) -> Room {
         let (needed_bytes, mut share_bytes, mut held_scopes) =
             (i128::from(needed_bytes), i128::from(u64::MAX), Vec::new());
@@ -87,13 +94,23 @@ impl State {
             if limit_bytes.is_some_and(|limit| usage.bytes + needed_bytes > limit) {
                 return Room::Exceeded;
             }
-            // The servers must not take the writes beyond a reservation for reserved ones, so its end needs a commit too.
-            let reserved_bytes = i128::from(self.quotas.quotas[&scope.0].reserved_bytes);
-            let reservation_end = Some(reserved_bytes).filter(|end| scope.1.is_none() && usage.bytes < *end);
+            let reservation_end = self.find_reservation_end(scope);
             let Some(end_bytes) = limit_bytes.into_iter().chain(reservation_end).min() else { continue };
             let credit_bytes = if is_safeguard_enabled(Safeguard::HeldQuotaCredit) { credit_bytes } else { 0 };
             let free_bytes = end_bytes - usage.bytes - credit_bytes;
-            held_scopes.extend((free_bytes < needed_bytes && credit_bytes > 0).then_some(scope));
+            let is_held = |end_bytes: i128, credit_bytes| {
+                end_bytes - usage.bytes - credit_bytes < needed_bytes && credit_bytes > 0
+            };
+            // No request defers the writers within a nested reservation, so a wait for their credits might not end.
+            let sum_limited_bytes = || match scope.1.is_none() && self.get_feature_version() >= FeatureVersion::V5 {
+                true => credit_bytes - self.quotas.sum_reserved_credits(scope.0, account.quota_id),
+                false => credit_bytes,
+            };
+            if reservation_end.is_some_and(|end| is_held(end, credit_bytes))
+                || limit_bytes.is_some_and(|end| is_held(end, credit_bytes) && is_held(end, sum_limited_bytes()))
+            {
+                held_scopes.push(scope);
+            }
             share_bytes = share_bytes.min(free_bytes.max(0) / i128::from(credit_count + 2));
         }
         if held_scopes.is_empty() { Room::Available(share_bytes as u64) } else { Room::Held(held_scopes) }
@@ -139,7 +156,10 @@ impl State {
         match operation {
             Operation::AcquireQuotaCredit(request) => {
                 let (account, inode_id, range) = (request.account, request.inode_id, request.range.clone());
-                let scopes = self.quotas.iter_scopes(account, Usage::default());
+                // A limit that a reservation lifts does not order the request.
+                let scopes = self
+                    .iter_limits(account, Usage { bytes: (range.end - range.start).into(), files: 0 })
+                    .filter(|(scope, limits)| limits.bytes.is_some() || self.find_reservation_end(*scope).is_some());
                 let groups = scopes.map(|((id, user_id), _)| CreditGroup::Scope(id, user_id));
                 let joined_groups = groups.chain([CreditGroup::Session(session_id, account)]).collect();
                 let mut awaited_groups = self.list_awaited_groups(session_id, account, range.end - range.start);

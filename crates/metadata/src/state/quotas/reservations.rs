@@ -7,7 +7,7 @@ use epochfs_protocol::metadata::{Allocate, InodeId};
 use epochfs_runtime::{Safeguard, is_safeguard_enabled};
 use epochfs_types::{DataId, MAX_FILE_SIZE_BYTES};
 
-use super::Quotas;
+use super::{Quota, Quotas};
 use crate::state::allocations::{AllocationPlan, Piece};
 use crate::state::inode::Inode;
 use crate::state::{State, StateResult};
@@ -27,6 +27,24 @@ pub fn plan_reservation(request: &Allocate) -> AllocationPlan {
 impl Quotas {
     pub(super) fn get_unused_bytes(&self, quota_id: InodeId, reserved_bytes: u64) -> u64 {
         (i128::from(reserved_bytes) - self.get_totals((quota_id, None)).usage.bytes).max(0) as u64
+    }
+
+    /// Returns the credits that the reservations nested in `outer_id` cover, without those that enclose `own_id`.
+    pub(super) fn sum_reserved_credits(&self, outer_id: InodeId, own_id: InodeId) -> i128 {
+        let is_other_reservation = |id: InodeId, quota: &Quota| {
+            quota.reserved_bytes > 0
+                && self.get_unused_bytes(id, quota.reserved_bytes) > 0
+                && !self.encloses_quota(id, Some(own_id))
+        };
+        let outermost = self.quotas.iter().filter(|(id, quota)| {
+            is_other_reservation(**id, quota)
+                && self.encloses_quota(outer_id, quota.parent_id)
+                && !self.iter_chain(quota.parent_id).any(|(id, quota)| is_other_reservation(id, quota))
+        });
+        let covered_bytes = outermost.map(|(id, quota)| {
+            self.get_totals((*id, None)).credit_bytes.min(self.get_unused_bytes(*id, quota.reserved_bytes).into())
+        });
+        covered_bytes.sum()
     }
 
     fn get_withheld_bytes(&self, quota_id: InodeId, reserved_bytes: u64) -> u64 {

@@ -188,6 +188,26 @@ fn others_cannot_take_a_reservation_through_an_enclosing_limit() {
 }
 
 #[test]
+fn writes_within_a_reservation_and_beside_it_do_not_wait_for_each_other() {
+    let mut namespace = Namespace::new(FeatureVersion::LATEST);
+    let [outer_id, tree_id] = namespace.create_paths(["/outer/", "/outer/tree/"]);
+    namespace.set_quota(outer_id, limit_bytes(100));
+    namespace.set_quota(tree_id, QuotaChanges { reserved_bytes: Some(50), ..Default::default() });
+    let [inner, outer] =
+        ["/outer/tree/file", "/outer/file"].map(|path| namespace.open_path(path, Access::Write).unwrap());
+    for (end, is_limited) in [(50, false), (51, true)] {
+        let (account, inode_id) = (QuotaAccount { quota_id: tree_id, user_id: USER_ID }, inner.inode_id);
+        let request = CreditRequest { account, inode_id, range: 0..end, is_append: false, preferred_bytes: 0 };
+        let operation = Operation::AcquireQuotaCredit(Box::new(request));
+        let demand = namespace.fixture.state.find_credit_demand(inner.session_id, &operation).unwrap().unwrap();
+        assert_eq!(demand.joined_groups.contains(&CreditGroup::Scope(outer_id, None)), is_limited);
+    }
+    assert_eq!(namespace.acquire_credit(inner, 0..50), Ok(50));
+    assert_eq!(namespace.acquire_credit(outer, 0..90), Ok(90));
+    assert_eq!(namespace.acquire_credit(outer, 90..101), Err(MetadataError::LeaseHeld));
+}
+
+#[test]
 fn reservation_lifts_the_enclosing_limits_only_for_what_it_covers() {
     let mut namespace = Namespace::new(FeatureVersion::LATEST);
     let [outer_id, tree_id] = namespace.create_paths(["/outer/", "/outer/tree/"]);
