@@ -237,7 +237,17 @@ impl State {
             FileAdjustment::LimitSize(size) => size >= self.read_inode(file_id)?.size,
             adjustment => adjustment == FileAdjustment::RenewDataId,
         };
-        if !is_intact {
+        match is_intact {
+            true => Ok(()),
+            // The seal decides what the sweep may remove.
+            false if self.is_sweeping() => self.defer_withdrawal(root_id),
+            false => self.withdraw_checkpoint(root_id),
+        }
+    }
+
+    /// Turns the checkpoint `root_id` into an ordinary tree, if it exists.
+    pub(super) fn withdraw_checkpoint(&mut self, root_id: InodeId) -> StateResult<()> {
+        if self.find_inode(root_id)?.is_some_and(|root| root.seal.is_some()) {
             self.retire_checkpoint(root_id)?;
             let root = self.read_inode(root_id)?;
             self.unregister_seal(&root);

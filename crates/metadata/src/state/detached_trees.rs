@@ -2,7 +2,7 @@
 //!
 //! Invariant: every request finds the directories of a detached tree deleted, so only its sweep and a restore change them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use epochfs_protocol::metadata::{EntryName, FileCursor, InodeId, MetadataError, Protection, User};
 use epochfs_raft::StateError;
@@ -34,6 +34,9 @@ pub struct DetachedTree {
     /// The directories whose quotas enclosed the tree, the innermost first.
     #[serde(with = "epochfs_types::since_v5")]
     quota_ids: Vec<InodeId>,
+    /// The checkpoints that a restore has damaged, and that the sweep may leave. They lose their seals if they return.
+    #[serde(with = "epochfs_types::since_v5")]
+    damaged_checkpoint_ids: BTreeSet<InodeId>,
 }
 
 impl DetachedTree {
@@ -150,7 +153,31 @@ impl State {
             true => (self.header.last_id, self.list_enclosing_quotas(entry.parent_id)?),
             false => Default::default(),
         };
-        self.put_detached_tree(root_id, Some(DetachedTree { user, cursor, swept_bytes: 0, start_id, quota_ids }));
+        let damaged_checkpoint_ids = BTreeSet::new();
+        let tree = DetachedTree { user, cursor, swept_bytes: 0, start_id, quota_ids, damaged_checkpoint_ids };
+        self.put_detached_tree(root_id, Some(tree));
+        Ok(())
+    }
+
+    /// Records that the detached checkpoint `checkpoint_id` is damaged, unless the sweep is certain to remove it.
+    pub(super) fn defer_withdrawal(&mut self, checkpoint_id: InodeId) -> StateResult<()> {
+        let (mut root_id, mut ancestry) = (checkpoint_id, vec![self.read_inode(checkpoint_id)?]);
+        let tree = loop {
+            match self.detached.trees.get(&root_id) {
+                Some(tree) => break tree,
+                // The checkpoint encloses no detached tree, because the marks of a tree end at its root.
+                None => require(root_id != InodeId::ROOT, MetadataError::StaleInode)?,
+            }
+            root_id = get_directory_entry(&ancestry[ancestry.len() - 1])?.parent_id;
+            ancestry.push(self.read_inode(root_id)?);
+        };
+        let may_remain = ancestry[0].seal.as_ref().is_some_and(|seal| seal.immutable_count > 0)
+            || ancestry.windows(2).any(|pair| find_protection(tree.user.as_ref(), &pair[1], &pair[0]).is_some());
+        if may_remain && !tree.damaged_checkpoint_ids.contains(&checkpoint_id) {
+            let mut tree = tree.clone();
+            tree.damaged_checkpoint_ids.insert(checkpoint_id);
+            self.put_detached_tree(root_id, Some(tree));
+        }
         Ok(())
     }
 
@@ -264,7 +291,8 @@ impl State {
                 break;
             }
         }
+        let damaged_ids = self.detached.trees[&root_id].damaged_checkpoint_ids.clone();
         self.put_detached_tree(root_id, None);
-        Ok(())
+        damaged_ids.into_iter().try_for_each(|checkpoint_id| self.withdraw_checkpoint(checkpoint_id))
     }
 }

@@ -73,6 +73,12 @@ impl State {
         if *entry != target {
             self.remove_entry(entry, false, None)?;
         }
+        // A checkpoint keeps its seal while it is detached, and the file must not inherit that.
+        let mut inode = self.get_inode(inode_id)?;
+        if let (true, Body::Regular(data)) = (self.is_sweeping(), &mut inode.body) {
+            data.was_sealed = false;
+            self.put_inode(inode_id, &inode);
+        }
         self.limit_size(inode_id, u64::MAX)
     }
 

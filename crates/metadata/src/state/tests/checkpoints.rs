@@ -308,3 +308,41 @@ fn first_link_needs_room_under_the_file_limit() {
     namespace.limit_file_count("/run", 3);
     namespace.mutate(namespace.build_commit("/run/a", None, 0)).unwrap();
 }
+
+#[test]
+fn removal_of_a_damaged_checkpoint_continues_after_a_restore() {
+    for (tree_path, adjustment) in [("/run/job/a", FileAdjustment::Omit), ("/run/job", FileAdjustment::Quarantine)] {
+        let mut namespace = create_namespace();
+        namespace.create_paths(["/run/job/", "/run/job/a/"]);
+        namespace.create_as("/run/job/a/inner/", USER_ID, 0o555);
+        namespace.create_paths(["/run/job/a/inner/damaged", "/run/job/a/inner/intact"]);
+        namespace.check_checkpoint("/run/job/a", Some(build_user())).unwrap();
+        namespace.mutate(namespace.build_commit("/run/job/a", Some(build_user()), 0)).unwrap();
+        let adjustments = vec![(namespace.get_entry("/run/job/a/inner/damaged"), adjustment)];
+        namespace.detach_tree(tree_path).unwrap();
+        let mut restored = namespace.restore_with_adjustments(adjustments);
+        restored.finish_removals(1);
+        assert_eq!(restored.resolve_path(tree_path), Err(MetadataError::NotFound));
+        assert_eq!(restored.fixture.state.header.seal_count, 0);
+        let paths = restored.list_files();
+        assert_eq!(paths.len(), usize::from(adjustment == FileAdjustment::Quarantine));
+        for path in paths {
+            restored.open_path(&path, Access::Write).unwrap();
+        }
+    }
+}
+
+#[test]
+fn protected_checkpoint_that_a_restore_has_damaged_returns_without_its_seal() {
+    let mut namespace = create_namespace();
+    namespace.create_as("/run/tree/", USER_ID, 0o777);
+    namespace.write_checkpoint("/run/tree/a", USER_ID + 1, 0);
+    namespace.write_checkpoint("/run/tree/b", USER_ID + 1, 0);
+    let adjustments = vec![(namespace.get_entry("/run/tree/b/file"), FileAdjustment::Omit)];
+    namespace.detach_tree("/run/tree").unwrap();
+    let mut restored = namespace.restore_with_adjustments(adjustments).restore_backup();
+    restored.finish_removals(1);
+    restored.expect_files(&["tree/a"]);
+    assert_eq!(restored.fixture.state.header.seal_count, 1);
+    restored.create_paths(["/run/tree/b/new"]);
+}
