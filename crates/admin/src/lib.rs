@@ -14,6 +14,7 @@ mod lost_groups;
 mod members;
 #[cfg(test)]
 mod schema_tests;
+mod state_comparison;
 mod status;
 mod suggestions;
 mod upgrade;

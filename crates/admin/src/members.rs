@@ -2,18 +2,15 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Result, ensure};
 use epochfs_protocol::admin::{Diagnosis, DiagnosisKind};
-use epochfs_protocol::raft::{ChangeMembers, GetStateDigest, ListMembers, MemberCondition, MemberRole, MemberStatus};
-use futures::future::join_all;
+use epochfs_protocol::raft::{ChangeMembers, ListMembers, MemberCondition, MemberRole, MemberStatus};
 use serde::Serialize;
 
 use crate::{AdminClient, Service};
 
 /// A new member copies the service's whole state before it votes.
 const CHANGE_TIMEOUT: Duration = Duration::from_secs(3600);
-const DIGEST_TIMEOUT: Duration = Duration::from_secs(60);
-const DIGEST_INTERVAL: Duration = Duration::from_millis(230);
 /// A service with this many voters survives two crashes.
 const MIN_VOTER_COUNT: usize = 5;
 
@@ -128,31 +125,6 @@ impl AdminClient {
         }
         self.clone().with_timeout(CHANGE_TIMEOUT).with_long_attempts().call_service(service, request).await??;
         Ok(())
-    }
-
-    /// Returns an error if the reachable members of `service` have different states after the same log entries.
-    ///
-    /// It waits until all of them have applied the same number, so the service must be nearly idle.
-    pub async fn compare_member_states(&self, service: Service) -> Result<()> {
-        loop {
-            let members = self.list_members(service).await?.into_iter().filter(|member| member.is_reachable);
-            let replies = join_all(members.map(|member| async move {
-                let reply = self.endpoint.get_channel(&member.address, 0).call(&GetStateDigest, DIGEST_TIMEOUT).await;
-                Some((member.name, reply.ok()?))
-            }));
-            if let Some(replies) = replies.await.into_iter().collect::<Option<Vec<_>>>() {
-                let mut digests = Vec::new();
-                for (name, reply) in replies {
-                    digests.push((reply.map_err(|error| anyhow!("{name} cannot read its state: {error}"))?, name));
-                }
-                if digests.iter().all(|(digest, _)| digest.entry_count == digests[0].0.entry_count) {
-                    let are_equal = digests.iter().all(|(digest, _)| *digest == digests[0].0);
-                    ensure!(are_equal, "the members of the {service} service have diverged: {digests:?}");
-                    return Ok(());
-                }
-            }
-            tokio::time::sleep(DIGEST_INTERVAL).await;
-        }
     }
 
     /// Returns the members of `service`, as its leader sees them.

@@ -85,7 +85,8 @@ impl AdminClient {
         Ok(status)
     }
 
-    /// Raises the cluster to the latest feature version, unless an outdated program is connected.
+    /// Raises the cluster to the latest feature version, unless an outdated program is connected, or the metadata
+    /// members have diverged.
     pub async fn finish_upgrade(&self) -> Result<UpgradeStatus> {
         let status = self.check_upgraded_programs().await?;
         if status.feature_version < status.latest_feature_version {
@@ -93,6 +94,16 @@ impl AdminClient {
             tokio::time::sleep(RECONNECT_TIME).await;
             self.check_upgraded_programs().await?;
         }
+        // A repeated command compares the members that were down during the first one.
+        let diverged_names = self.list_diverged_members(Service::Metadata).await?;
+        ensure!(
+            diverged_names.is_empty(),
+            "the states of the metadata members {diverged_names:?} differ from the leader's, so saved files can vanish \
+             when the leader changes. Keep the leader running, follow \"Resynchronize the metadata members\" in \
+             docs/operators/operations.md, and run this command again"
+        );
+        // A program can have returned to the older release during a long comparison.
+        let status = self.check_upgraded_programs().await?;
         // The metadata service goes first, because it repeats the check of the clients.
         self.call_metadata(&RaiseMetadataVersion(FeatureVersion::LATEST)).await?;
         self.call_service(Service::Map, &RaiseMapVersion(FeatureVersion::LATEST)).await?;

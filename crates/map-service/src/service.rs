@@ -121,7 +121,7 @@ pub async fn run(options: Options, resources: NodeResources) -> Result<Infallibl
     let mut router = Router::default();
     let address = options.raft.address.clone();
     let node = RaftNode::start(options.raft, Arc::new(Replica::default()), disk, &endpoint, &mut router).await?;
-    node.add_digest_method(&mut router, Replica::compute_digest);
+    node.add_digest_methods(&mut router, |view, _| Replica::compute_digest(view));
     node.register_metrics(&mut registry.lock());
 
     let (command_queue, queued_commands) = mpsc::channel(MAX_QUEUED_COMMANDS);

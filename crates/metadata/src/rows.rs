@@ -171,11 +171,17 @@ impl Rows {
         self.scan_with(keys, limit, decode_value)
     }
 
-    /// Returns a digest of the keys and values of all rows.
-    pub fn compute_digest(&self) -> Result<u64, StateError> {
+    /// Returns a digest of the keys and values of all rows, or the first error of `check_abort`.
+    pub fn compute_digest(&self, check_abort: &dyn Fn() -> Result<(), StateError>) -> Result<u64, StateError> {
         const PAGE_ROW_COUNT: usize = 4096;
-        let (mut hasher, mut first_key) = (SipHasher13::new(), Some(Key::default()));
+        /// The pages that take about a second.
+        const PAGES_PER_CHECK: u64 = 256;
+        let (mut hasher, mut first_key, mut page_count) = (SipHasher13::new(), Some(Key::default()), 0);
         while let Some(key) = first_key {
+            page_count += 1;
+            if page_count % PAGES_PER_CHECK == 0 {
+                check_abort()?;
+            }
             let mut rows = self.scan_with(key..=Key::MAX, PAGE_ROW_COUNT + 1, |value| Ok(compute_checksum(value)))?;
             first_key = rows.get(PAGE_ROW_COUNT).map(|(key, _)| *key);
             rows.truncate(PAGE_ROW_COUNT);

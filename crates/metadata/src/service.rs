@@ -82,7 +82,7 @@ pub async fn run(options: Options, resources: NodeResources) -> Result<Infallibl
         ..options.raft.clone()
     };
     let raft = RaftNode::start(raft_options, replica.clone(), disk, &endpoint, &mut router).await?;
-    raft.add_digest_method(&mut router, |transaction| Rows::load(transaction)?.compute_digest());
+    raft.add_digest_methods(&mut router, |view, check_abort| Rows::load(view)?.compute_digest(check_abort));
     raft.register_metrics(&mut registry.lock());
     register_state_metrics(&replica, &record_follower, &mut registry.lock());
     let (fatal_errors, mut fatal_error_receiver) = mpsc::channel(1);

@@ -1,6 +1,7 @@
 //! Requests of operators to the map service or the metadata service, about the service's own members.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -12,7 +13,8 @@ define_methods! {
     720, Administrator: GetMemberState => MemberState;
     721, Administrator: ContinueWithoutMembers => ();
     722, Administrator: CreateService => Result<(), String>;
-    723, Administrator: GetStateDigest => Result<StateDigest, String>;
+    723, Administrator: GetStateDigest => Result<Option<u64>, String>;
+    724, Administrator: CaptureState => Result<u64, String>;
 }
 
 /// This many initial members cannot all lose their disks within the failure model. If all are empty, they therefore
@@ -22,17 +24,25 @@ pub const MIN_BOOTSTRAP_MEMBER_COUNT: usize = 3;
 /// A follower that keeps up lacks fewer entries, also under load. One that needs a snapshot lacks more.
 pub const MAX_MISSING_ENTRY_COUNT: u64 = 5000;
 
-/// Asks one member for a digest of its state, all of which it reads. Members of feature version 4 lack the method.
+/// Makes one member keep a view of its state for a [`GetStateDigest`]. Members of feature version 4 lack both methods.
+///
+/// The reply is the number of log entries that the view includes. It differs from `entry_count` if the member had
+/// already applied more, or has not applied that many within `timeout`.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct GetStateDigest;
-
-/// The reply to [`GetStateDigest`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct StateDigest {
-    /// Number of the log entries that the state includes.
+pub struct CaptureState {
+    /// The number of log entries after which to open the view.
     pub entry_count: u64,
-    /// It is the same on all members with that `entry_count`, unless they have diverged.
-    pub digest: u64,
+    /// The limit of the wait for those entries.
+    pub timeout: Duration,
+}
+
+/// Asks one member for a digest of the view of its last [`CaptureState`], all of which it reads.
+///
+/// The digest is the same on all members, unless they have diverged. It is `None` if the member no longer has the view.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct GetStateDigest {
+    /// The reply to the [`CaptureState`].
+    pub entry_count: u64,
 }
 
 /// Asks one member about itself. It needs no leader.

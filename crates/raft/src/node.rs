@@ -25,6 +25,7 @@ use crate::peer::network::Network;
 use crate::recovery::announcement::announce_incarnation;
 use crate::recovery::driver::RecoveryDriver;
 use crate::recovery::state::Recovery;
+use crate::state::digest::{DigestFunction, add_digest_methods};
 use crate::state::store::StateStore;
 use crate::storage::reserve::DiskWithReserve;
 use crate::types::{Command, MemberId, TypeConfig};
@@ -139,6 +140,11 @@ impl<S: StateMachine> RaftNode<S> {
     /// Returns a view of the tables as of the last applied command. This call and reading from it may block on the disk.
     pub fn begin_read(&self) -> Result<ReadTransaction, StateError> {
         self.member.store.begin_read()
+    }
+
+    /// Serves the methods with which an administrator compares the members' states.
+    pub fn add_digest_methods(&self, router: &mut Router, compute_digest: DigestFunction) {
+        add_digest_methods(&self.member.store, router, compute_digest);
     }
 
     /// Commits and applies `command`. After `NotLeader` it may or may not take effect.

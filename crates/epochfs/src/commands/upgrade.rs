@@ -31,6 +31,9 @@ fn format_status(status: &UpgradeStatus) -> String {
         vec![format!("The cluster uses feature version {feature_version}; the latest is {latest_feature_version}.")];
     lines.extend(outdated_names.iter().map(|name| format!("runs an older release: {}", escape_text(name))));
     lines.extend(unreachable_names.iter().map(|name| format!("does not answer: {}", escape_text(name))));
+    if feature_version == latest_feature_version && !unreachable_names.is_empty() {
+        lines.push("When a metadata member returns, run `epochfs upgrade finish` to compare its state.".to_owned());
+    }
     if feature_version < latest_feature_version && outdated_names.is_empty() {
         lines.push("To raise it, run `epochfs upgrade finish`.".to_owned());
     }

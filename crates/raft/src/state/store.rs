@@ -10,10 +10,10 @@ use bytes::Bytes;
 use epochfs_runtime::{Disk, Executor, record_coverage};
 use futures::{Stream, StreamExt};
 use openraft::storage::{EntryResponder, RaftStateMachine};
-use openraft::{EntryPayload, RaftSnapshotBuilder};
-use parking_lot::Mutex;
+use openraft::{EntryPayload, LogIdOptionExt, RaftSnapshotBuilder};
+use parking_lot::{Mutex, MutexGuard};
 use redb::{Database, Durability, ReadTransaction, ReadableDatabase, ReadableTableMetadata};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, oneshot};
 
 use crate::state::machine::UntypedStateMachine;
 use crate::state::snapshot::{Snapshot, StateView};
@@ -41,6 +41,8 @@ struct Progress {
     meta: SnapshotMeta,
     /// Size of the entries whose changes no transaction has taken.
     unstored_bytes: usize,
+    /// The last [`StateStore::request_view`], until the state has reached its number of entries.
+    view_request: Option<(u64, oneshot::Sender<ReadTransaction>)>,
 }
 
 /// Lock order: `failure`, then `progress`.
@@ -95,7 +97,7 @@ impl StateStore {
                 );
             }
             state.load_state(&transaction)?;
-            let progress = Arc::new(Mutex::new(Progress { meta, unstored_bytes: 0 }));
+            let progress = Arc::new(Mutex::new(Progress { meta, unstored_bytes: 0, view_request: None }));
             Ok(Self {
                 database: Arc::new(database),
                 state,
@@ -114,6 +116,15 @@ impl StateStore {
     pub fn begin_read(&self) -> Result<ReadTransaction, StateError> {
         self.store_changes()?;
         Ok(self.database.begin_read()?)
+    }
+
+    /// Returns a receiver of the view after exactly `entry_count` log entries.
+    ///
+    /// It is closed if the state already has them, and by a snapshot or a later request.
+    pub fn request_view(&self, entry_count: u64) -> oneshot::Receiver<ReadTransaction> {
+        let ((sender, receiver), mut progress) = (oneshot::channel(), self.progress.lock());
+        progress.view_request = (progress.meta.last_log_id.next_index() < entry_count).then_some((entry_count, sender));
+        receiver
     }
 
     /// Stores the changes of applied entries until that fails.
@@ -194,6 +205,12 @@ impl StateStore {
             progress.meta.last_log_id = Some(entry.log_id);
             if let Some(responder) = responder {
                 responder.send(response);
+            }
+            if let Some((_, sender)) = progress.view_request.take_if(|(count, _)| *count == entry.log_id.index + 1)
+                && !sender.is_closed()
+            {
+                // No other call applies entries meanwhile.
+                drop(sender.send(MutexGuard::unlocked(&mut progress, || self.begin_read())?));
             }
         }
         Ok(())
@@ -277,7 +294,8 @@ impl RaftStateMachine<TypeConfig> for StateStore {
             store.run_exclusively(|| {
                 view.copy_to(&store.database)?;
                 let transaction = store.database.begin_read()?;
-                *store.progress.lock() = Progress { meta: read_snapshot_meta(&transaction)?, unstored_bytes: 0 };
+                *store.progress.lock() =
+                    Progress { meta: read_snapshot_meta(&transaction)?, unstored_bytes: 0, view_request: None };
                 store.state.load_state(&transaction)
             })
         })
