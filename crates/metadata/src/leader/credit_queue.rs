@@ -4,6 +4,7 @@
 //! one, and only those that have already recalled credits can overtake one, so each request is decided eventually.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use epochfs_protocol::metadata::{InodeId, QuotaAccount};
@@ -76,6 +77,12 @@ impl CreditQueue {
         let (first_count, time) = *request.first_refusal.get_or_insert((pass_count, now));
         // The first of the two can have started before the refusal.
         pass_count < first_count + 2 && now < time + CORRECTION_TIMEOUT
+    }
+
+    /// Returns the file and the offsets of a request, unless it is an allocation.
+    pub fn find_written_range(&self, key: RequestKey) -> Option<(InodeId, Range<u64>)> {
+        let RequestKey(_, _, length, inode_id, offset) = key;
+        self.requests.get(&key).filter(|request| !request.is_allocation).map(|_| (inode_id, offset..offset + length))
     }
 
     /// Call it when the client is told to repeat the request.

@@ -1,5 +1,6 @@
 //! Measures the stored bytes of the files whose usage of a quota is an estimate.
 
+use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
@@ -12,15 +13,17 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
 
 use super::{Leader, RequestResult};
-use crate::state::{Change, Estimate, MeasurementTarget};
+use crate::state::{Change, Estimate, MeasurementTarget, split_failure};
 
 /// The pause after a pass, unless a refusal waits for the next one. It is at least `PAUSE_FACTOR` times the pass.
 const PASS_INTERVAL: Duration = Duration::from_secs(1);
 const PAUSE_FACTOR: u32 = 9;
 const MAX_CONCURRENT_FILE_COUNT: usize = 8;
 const MAX_CONCURRENT_PROBE_COUNT: usize = 32;
-/// After this many groups of probes, the rest of a file counts as stored.
-const MAX_PROBE_ROUND_COUNT: usize = 2048;
+/// Each probe that finds data permits this many in the next group, so that a scattered file wastes few.
+const PROBES_PER_STORED_PIECE: usize = 4;
+/// After this many probes that have found data, the rest of a file counts as stored. A group without any counts as one.
+const MAX_STORED_PIECE_COUNT: usize = 65_536;
 /// A file whose probe takes longer is left to the next pass.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -72,19 +75,39 @@ impl Leader {
         Ok(())
     }
 
+    /// Returns whether one group of probes shows that the file has no hole in `range`.
+    pub(super) async fn is_range_stored(&self, inode_id: InodeId, range: Range<u64>) -> RequestResult<bool> {
+        let target = self.read_state(|state| Ok(split_failure(state.get_measurement_target(inode_id))?))?;
+        let Ok(MeasurementTarget::File { contents, size, .. }) = target else { return Ok(false) };
+        if range.end > size {
+            return Ok(false);
+        }
+        let (storage, layout) = (&self.service.storage, contents.layout);
+        let reader = Reader { ignores_range_locks: true, ..Reader::default() };
+        let pieces = split_into_requests(layout, range.clone()).take(MAX_CONCURRENT_PROBE_COUNT);
+        let probes = join_all(pieces.map(|piece| storage.probe_range(layout, piece, reader)));
+        let probes = timeout(PROBE_TIMEOUT, probes).await.unwrap_or_default();
+        let stored_bytes: u64 = probes.into_iter().map(|probe| probe.map_or(0, |probe| probe.stored_bytes)).sum();
+        Ok(stored_bytes == range.end - range.start)
+    }
+
     /// Returns an upper bound of the stored bytes below `size`. It stops probing when they reach `allocated_bytes`.
     async fn measure_stored_bytes(&self, layout: Layout, size: u64, allocated_bytes: u64) -> Option<u64> {
         let (storage, mut offset, mut stored_bytes) = (&self.service.storage, 0, 0);
         let reader = Reader { ignores_range_locks: true, ..Reader::default() };
-        for _ in 0..MAX_PROBE_ROUND_COUNT {
-            let pieces = Vec::from_iter(split_into_requests(layout, offset..size).take(MAX_CONCURRENT_PROBE_COUNT));
+        let (mut probe_count, mut total_piece_count) = (MAX_CONCURRENT_PROBE_COUNT, 0);
+        while total_piece_count < MAX_STORED_PIECE_COUNT {
+            let pieces = Vec::from_iter(split_into_requests(layout, offset..size).take(probe_count));
             let Some(last_piece) = pieces.last().filter(|_| stored_bytes < allocated_bytes) else { break };
             let probes = join_all(pieces.iter().map(|piece| storage.probe_range(layout, piece.clone(), reader)));
-            let mut last_bytes = 0;
+            let (mut last_bytes, mut piece_count) = (0, 0);
             for (piece, probe) in pieces.iter().zip(timeout(PROBE_TIMEOUT, probes).await.ok()?) {
                 last_bytes = probe.map_or(piece.end - piece.start, |probe| probe.stored_bytes);
                 stored_bytes += last_bytes;
+                piece_count += usize::from(last_bytes > 0);
             }
+            total_piece_count += piece_count.max(1);
+            probe_count = (PROBES_PER_STORED_PIECE * piece_count.max(1)).min(MAX_CONCURRENT_PROBE_COUNT);
             offset = last_piece.end;
             if last_bytes == 0 && offset < size {
                 offset = storage.find_hole_end(layout.data_id, offset).await.clamp(offset, size);

@@ -51,6 +51,7 @@ impl Leader {
         let mut result = attempt.await;
         if result == Err(MetadataError::QuotaExceeded.into())
             && (had_estimates || find_estimates()?)
+            && !self.is_stored_write(key).await?
             && self.credit_queue.lock().defer_refusal(key, pass_count, Instant::now().into_std())
         {
             self.estimate_passes.requested.notify_one();
@@ -65,6 +66,12 @@ impl Leader {
             _ => queue.finish_request(key, 0),
         }
         result
+    }
+
+    /// After a refusal, a client asks again only for the holes of its write, so that of stored bytes needs no correction.
+    async fn is_stored_write(&self, key: RequestKey) -> RequestResult<bool> {
+        let Some((inode_id, range)) = self.credit_queue.lock().find_written_range(key) else { return Ok(false) };
+        self.is_range_stored(inode_id, range).await
     }
 
     /// Returns whether `reserved_bytes` fit into the pool, and the grant that withholds what they add.
