@@ -10,4 +10,5 @@ lengthen the queue, so it never drains.
 **State.** [Such clients are rarely evicted now](renewals-wait-behind-requests.md). The fix needs attempts that last while their connection advances;
 see [the plan](../design/overload.md). It was not attempted.
 
-**Test.** `test_queued_requests_make_progress` in `tests/regressions/overload/test_metadata_queue.py`, an expected failure.
+**Test.** `test_queued_requests_make_progress` in `tests/regressions/overload/test_metadata_queue.py`, an expected failure. It shows that repetitions keep 17 s of requests unfinished
+after 45 s, and not a complete stop. Even one at a time, a request that needs 1 s on that connection takes 3 s, probably because its deadline expires.

@@ -10,4 +10,5 @@ nothing limits the reads of all clients together.
 
 **State.** No fix was attempted; see [the plan](../design/overload.md).
 
-**Test.** `tests/regressions/overload/test_read_queue.py`, an expected failure. It shows the repeated reads with three servers, and does not wait for `EIO`.
+**Test.** `tests/regressions/overload/test_read_queue.py`, an expected failure. It shows that three slow servers read over 1.1 times the requested bytes, and does not wait for `EIO`.
+Its control run with four threads does too, probably because of hedged reads. So the case does not isolate the timeout, and needs a longer queue and a higher limit for that.

@@ -25,7 +25,7 @@ The cases are in `tests/regressions/overload`. They ran on a development build w
 | Bug | Load of the case | Result |
 |---|---|---|
 | [Metadata](../bugs/metadata-queue-stops-progress.md) | One mount; 16 requests, for which its connection needs 17 s | Unfinished after 45 s. With 150 clients, no file in 65 s, also with the fix of the renewals |
-| [Reads](../bugs/read-queue-collapses.md) | 3 servers; a queue of 84 s | Unfinished when the servers had read 1.1 times the bytes |
+| [Reads](../bugs/read-queue-collapses.md) | 3 servers; a queue of 84 s | Unfinished when the servers had read 1.1 times the bytes. So was the control run with a short queue, so repair this case first |
 | [Puts](../bugs/put-queue-collapses.md) | 12 servers; a queue of 140 s, but not one of 87 s | Three copies after two timeouts |
 | [Congestion](../bugs/congestion-replicates-writes.md) | 12 servers with 250 KB/s; 96 clients, but not 32 | Three copies. The links need 21 s |
 | [A dead job](../bugs/trims-block-files-after-eviction.md) | 2,049 open files | The awaited file is trimmed last |

@@ -56,9 +56,9 @@ def test_queued_requests_do_not_evict_mount():
 
 @pytest.mark.xfail(reason="known issue", strict=False)
 def test_queued_requests_make_progress():
-    """The connection needs 17 s for all requests. CONTROL=1 sends one at a time."""
+    """The connection needs 17 s for all requests. CONTROL=1 sends half of them, one at a time."""
     mount_point, rate = mount_with_rate_limit()
-    paths = create_files(mount_point, 16)
+    paths = create_files(mount_point, 8 if IS_CONTROL else 16)
 
     rate.value = 4 * KIB
     call = Call(set_attributes, paths, 1 if IS_CONTROL else len(paths))

@@ -1,6 +1,6 @@
 """Reads that wait over 60 s on healthy servers are sent again, while the servers still execute the first requests.
 
-CONTROL=1 reads the same bytes from the same disks, with fewer threads.
+CONTROL=1 reads the same bytes with fewer threads. It exceeds MAX_READ_RATIO too, so the timeout is not the only cause.
 """
 
 from concurrent.futures import ThreadPoolExecutor
