@@ -1,4 +1,4 @@
-# `disk add` made a filled pool full
+# `disk add` made a filled pool full (open before `upgrade finish`)
 
 **Found by** a model tester.
 
@@ -10,6 +10,6 @@
 
 **Attempts.** A cap on each capacity was rejected, because a new median raises it again. The reserve of equal servers alone would not cover the loss of two large servers that are full.
 
-**Test.** `test_added_disk_stops_no_writes`, `reserve_of_unequal_servers_follows_their_data`.
+**Test.** `test_added_disk_stops_no_writes`, `test_one_larger_server_stops_no_writes`, `reserve_of_unequal_servers_follows_their_data`, and the expected failure `test_added_disk_stops_no_writes_before_upgrade_finish`.
 
 **Cost.** In an unequal pool that is still empty, `df` includes the space that the reserve takes later, up to 8% of the capacity. The planner uses the reserve in applies, so the old rule holds until `upgrade finish`. Servers that become too unequal for any reserve still return to reserving copies where those fit, which lowers `df`.

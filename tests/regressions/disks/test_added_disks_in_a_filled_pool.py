@@ -6,9 +6,10 @@ With CONTROL=1 no disk is added.
 import os
 import time
 
+import pytest
 from harness.cluster import get_mount_point, list_names, run_epochfs, show_epochfs, start_cluster
 from harness.disks import get_free_bytes, mount_small_file_system
-from harness.environment import CLUSTER_DIRECTORY, IS_CONTROL, MIB, STATE_DIRECTORY, log_message
+from harness.environment import CLUSTER_DIRECTORY, IS_CONTROL, MIB, OLD_BINARY, STATE_DIRECTORY, log_message
 from harness.processes import run_forked_call
 from harness.storage_faults import get_data_directory, write_files
 
@@ -16,9 +17,10 @@ DISK_BYTES = 128 * MIB
 FILE_BYTES = 8 * MIB
 
 
-def test_added_disk_stops_no_writes():
-    start_cluster("--servers", 12, "--mounts", 1, "--groups", 256)
-    run_epochfs("local", "down", CLUSTER_DIRECTORY)
+def check_writes_after_disk_add(write_timeout, **options):
+    """`options` select the release that creates the cluster, and so its feature version."""
+    start_cluster("--servers", 12, "--mounts", 1, "--groups", 256, **options)
+    run_epochfs("local", "down", CLUSTER_DIRECTORY, **options)
     for name in list_names("storage"):
         mount_small_file_system(get_data_directory(name), DISK_BYTES)
     start_cluster()
@@ -31,6 +33,16 @@ def test_added_disk_stops_no_writes():
     # The servers apply the new capacities.
     time.sleep(5)
     log_message("df shows", get_free_bytes(get_mount_point(0)) // MIB, "MiB")
-    result = run_forked_call(lambda: write_files(4, FILE_BYTES, "new"), 200)
+    result = run_forked_call(lambda: write_files(4, FILE_BYTES, "new"), write_timeout)
     show_epochfs("status")
     assert result == "ok", result
+
+
+def test_added_disk_stops_no_writes():
+    check_writes_after_disk_add(200)
+
+
+@pytest.mark.skipif(not OLD_BINARY, reason="EPOCHFS_PREVIOUS is not set")
+@pytest.mark.xfail(reason="known issue; at feature version 4 the repair reserve follows the capacities", strict=False)
+def test_added_disk_stops_no_writes_before_upgrade_finish():
+    check_writes_after_disk_add(25, binary=OLD_BINARY)
