@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow};
 use epochfs_config::Config;
 use epochfs_map::ClusterMap;
-use epochfs_protocol::admin::{ChangeReport, ChangeServers, GetMap, GetStatus, ServerChange, Status};
+use epochfs_protocol::admin::{AdminRefusal, ChangeReport, ChangeServers, GetMap, GetStatus, ServerChange, Status};
 use epochfs_protocol::metadata::{ClientStatus, ListClients, MetadataError, MetadataResponse};
 use epochfs_protocol::{LeaderResponse, Method};
 use epochfs_transport::{Endpoint, ServiceClient, TransportError};
@@ -131,19 +131,26 @@ impl AdminClient {
         Ok(ClusterMap::from_delta(std::sync::Arc::unwrap_or_clone(delta)))
     }
 
-    /// Applies `changes` in one epoch, or with `is_dry_run` only reports their effect.
-    ///
-    /// It repeats the request after a transient refusal, for as long as a request waits for a leader.
-    pub async fn change_servers(&self, changes: Vec<(String, ServerChange)>, is_dry_run: bool) -> Result<ChangeReport> {
-        let (request, start_time) = (ChangeServers { changes, is_dry_run }, tokio::time::Instant::now());
-        let mut report = loop {
-            match self.call_service(Service::Map, &request).await? {
+    /// Sends `request` to the map service, and repeats it after a transient refusal, for as long as a request waits
+    /// for a leader.
+    pub async fn request_approval<T, M>(&self, request: &M) -> Result<Result<T, AdminRefusal>>
+    where
+        M: Method<Response = LeaderResponse<Result<T, AdminRefusal>>>,
+    {
+        let start_time = tokio::time::Instant::now();
+        loop {
+            match self.call_service(Service::Map, request).await? {
                 Err(refusal) if refusal.is_transient() && start_time.elapsed() < self.timeout => {
                     tokio::time::sleep(POLL_INTERVAL).await;
                 }
-                result => break result?,
+                result => return Ok(result),
             }
-        };
+        }
+    }
+
+    /// Applies `changes` in one epoch, or with `is_dry_run` only reports their effect.
+    pub async fn change_servers(&self, changes: Vec<(String, ServerChange)>, is_dry_run: bool) -> Result<ChangeReport> {
+        let mut report = self.request_approval(&ChangeServers { changes, is_dry_run }).await??;
         report.servers.sort_by_cached_key(|server| get_name_sort_key(&server.name));
         Ok(report)
     }

@@ -294,7 +294,18 @@ impl Service {
         let declares_loss = request.changes.iter().any(|(_, change)| change.declares_loss());
         let (_, coded) =
             self.wait_for_coded_reports(declares_loss && self.get_view().state.may_lack_fragments()).await?;
+        let names = Vec::from_iter(request.changes.iter().map(|(name, _)| name.clone()));
         let command = self.create_informed_command(Operation::ChangeServers(request.changes, Box::new(coded)))?;
+        if declares_loss {
+            let command = command.clone();
+            let check_change = move |state: &MapState| match state.clone().apply_command(command.clone()) {
+                Outcome::ServersChanged(result) => result.map(drop),
+                outcome => unreachable!("a change has the outcome {outcome:?}"),
+            };
+            if let Err(refusal) = self.check_stalls(names, check_change).await? {
+                return Ok(Err(refusal));
+            }
+        }
         let (outcome, current_epoch) = if request.is_dry_run {
             self.node.confirm_leadership().await?;
             let mut state = self.get_view().state.clone();
@@ -314,6 +325,9 @@ impl Service {
             return Ok(Err(refusal));
         }
         let (view, silent_ids, coded) = self.observe_failures().await?;
+        if let Err(refusal) = self.check_stop_during_stalls(&names, &silent_ids, &coded).await? {
+            return Ok(Err(refusal));
+        }
         let mut state = view.state.clone();
         state.record_reports(&self.list_new_reports()?);
         Ok(run_blocking(move || status::check_stop(&state, &names, &silent_ids, &coded)).await)
@@ -324,11 +338,41 @@ impl Service {
             return Ok(Err(refusal));
         }
         let (_, silent_ids, coded) = self.observe_failures().await?;
+        if request.duration.is_some()
+            && let Err(refusal) = self.check_stop_during_stalls(&request.names, &silent_ids, &coded).await?
+        {
+            return Ok(Err(refusal));
+        }
         let operation = Operation::SetMaintenance(Box::new(MaintenanceRequest { request, silent_ids, coded }));
         match self.commit_command(self.create_informed_command(operation)?).await? {
             Outcome::MaintenanceSet(result) => Ok(result),
             outcome => unreachable!("a maintenance has the outcome {outcome:?}"),
         }
+    }
+
+    /// Runs [`status::check_stalls`] with the current stalls.
+    async fn check_stalls(
+        &self,
+        names: Vec<String>,
+        check_request: impl Fn(&MapState) -> Result<(), AdminRefusal> + Send + 'static,
+    ) -> LeaderResponse<Result<(), AdminRefusal>> {
+        let stalls = self.access_observations(|observations| observations.detector.list_stalls())?;
+        if stalls.is_empty() {
+            return Ok(Ok(()));
+        }
+        let state = self.copy_current_state()?;
+        Ok(run_blocking(move || status::check_stalls(&state, &stalls, &names, check_request)).await)
+    }
+
+    async fn check_stop_during_stalls(
+        &self,
+        names: &[String],
+        silent_ids: &[ServerId],
+        coded: &CodedSummary,
+    ) -> LeaderResponse<Result<(), AdminRefusal>> {
+        let (stopped_names, silent_ids, coded) = (names.to_vec(), silent_ids.to_vec(), coded.clone());
+        let check_stop = move |state: &MapState| status::check_stop(state, &stopped_names, &silent_ids, &coded);
+        self.check_stalls(names.to_vec(), check_stop).await
     }
 
     /// Returns a view, the silent servers and the state of the coded data, which include each stop before the call.

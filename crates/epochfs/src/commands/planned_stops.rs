@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use epochfs_admin::Service;
 use epochfs_protocol::admin::{CheckStop, SetMaintenance};
 use epochfs_types::FeatureVersion;
 
@@ -37,7 +36,7 @@ impl ServerSelection {
 
     pub async fn check_stop(self, global: &GlobalArguments) -> Result<()> {
         let request = CheckStop { names: self.list_names(global).await? };
-        let verdict = global.create_admin_client()?.call_service(Service::Map, &request).await?;
+        let verdict = global.create_admin_client()?.request_approval(&request).await?;
         let result = serde_json::json!({ "is_ok_to_stop": verdict.is_ok(), "reason": verdict.as_ref().err() });
         global.print_advice(&result, |_| match verdict {
             Ok(()) => format!("Stopping {} now keeps all data readable and writable.", request.names.join(", ")),
@@ -52,7 +51,7 @@ impl ServerSelection {
         let version = admin.get_map().await?.feature_version;
         ensure!(version >= FeatureVersion::V4, "a maintenance can start only after `epochfs upgrade finish`");
         let request = SetMaintenance { names: self.list_names(global).await?, duration };
-        admin.call_service(Service::Map, &request).await??;
+        admin.request_approval(&request).await??;
         let (names, seconds) = (request.names.join(", "), duration.map(|duration| duration.as_secs()));
         global.print_advice(&serde_json::json!({ "servers": request.names, "duration_seconds": seconds }), |_| {
             match seconds {

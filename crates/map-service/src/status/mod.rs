@@ -7,6 +7,7 @@ mod diagnoses;
 mod disks;
 mod lost_state;
 mod overdue_proposals;
+mod stalls;
 mod stop;
 mod stores;
 
@@ -25,6 +26,7 @@ pub use availability::{list_corrupt_data, list_damaged_groups};
 pub use coding::depends_on_missing_reports;
 pub use disks::{InactiveDisks, iter_inactive_disks};
 pub use lost_state::{diagnose_lost_state, diagnose_missing_creation};
+pub use stalls::check_stalls;
 pub use stop::check_stop;
 
 /// The figures that only the leader has.

@@ -41,8 +41,8 @@ pub fn check_stop(
         )));
     }
     let other_silent_ids = Vec::from_iter(silent_ids.iter().copied().filter(|id| !server_ids.contains(id)));
-    let before = mark_servers_down(state, &other_silent_ids);
-    let after = mark_servers_down(&before, &server_ids);
+    let before = assume_liveness(state, &other_silent_ids, Liveness::Down);
+    let after = assume_liveness(&before, &server_ids, Liveness::Down);
     check_availability(&after)
         .and_then(|()| check_free_space(&before, &after))
         .and_then(|()| if is_running { check_recovery(&before, &server_ids) } else { Ok(()) })
@@ -157,9 +157,10 @@ fn check_coded_data(state: &MapState, server_ids: &[ServerId], coded: &CodedSumm
     Ok(())
 }
 
-fn mark_servers_down(state: &MapState, server_ids: &[ServerId]) -> MapState {
+/// Returns a copy of `state` in which `server_ids` have `liveness`.
+pub(super) fn assume_liveness(state: &MapState, server_ids: &[ServerId], liveness: Liveness) -> MapState {
     let members = server_ids.iter().filter_map(|server_id| state.get_live_member(*server_id));
-    let operation = Operation::SetLiveness(members.map(|member| (member, Liveness::Down)).collect());
+    let operation = Operation::SetLiveness(members.map(|member| (member, liveness)).collect());
     let mut state = state.clone();
     state.apply_command(Command { time: SystemTime::UNIX_EPOCH, reports: Vec::new(), operation });
     state

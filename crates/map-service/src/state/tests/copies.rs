@@ -1,15 +1,16 @@
 //! Copies that are unreachable or lack payloads count neither as redundancy nor as a loss.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use epochfs_protocol::admin::ServerChange::{Drain, RemoveLost};
 use epochfs_protocol::admin::{DiagnosisKind, Health};
-use epochfs_protocol::map::{ReportComplete, ReportUnrepairableData, ServerStatistics, UnrepairableData};
+use epochfs_protocol::map::{ReportComplete, ReportUnrepairableData, ServerStatistics, StoreStall, UnrepairableData};
 use epochfs_types::{GroupIndex, ServerId};
 
 use super::{Cluster, get_name};
-use crate::state::{Liveness, Operation};
-use crate::status::{list_corrupt_data, list_damaged_groups};
+use crate::state::{Liveness, MapState, Operation};
+use crate::status::{check_stalls, check_stop, list_corrupt_data, list_damaged_groups};
 
 const GROUP: GroupIndex = GroupIndex(0);
 
@@ -123,6 +124,41 @@ fn copy_of_an_unreachable_server_is_unknown() {
         cluster.set_liveness(&[second, third], Liveness::Down);
         assert!(list_damaged_groups(&cluster.state)[0].down_server_names.contains(&get_name(first)));
         assert!(cluster.change_server(second, RemoveLost).unwrap_err().0.contains(&get_name(first)));
+    }
+}
+
+fn create_stalls(index: u32, seconds: u64) -> [(ServerId, StoreStall); 1] {
+    [(ServerId(index), StoreStall { duration: Duration::from_secs(seconds), cause: String::new() })]
+}
+
+#[test]
+fn removal_waits_for_a_stalled_holder() {
+    let mut cluster = Cluster::new(6, 1);
+    let [first, second, third] = cluster.list_member_ids()[0];
+    let other = (0..6).find(|index| ![first, second, third].contains(index)).unwrap();
+    cluster.set_liveness(&[second, third], Liveness::Down);
+    cluster.activate_proposals();
+    let (names, coded) = ([get_name(second), get_name(third)], cluster.create_coded_summary());
+    let changes = names.clone().map(|name| (name, RemoveLost));
+    let check_removal = |state: &MapState| state.check_last_copies(&changes, &coded).map(drop);
+    check_stalls(&cluster.state, &create_stalls(other, 60), &names, check_removal).unwrap();
+    for (liveness, seconds) in [(Liveness::Healthy, 2), (Liveness::Healthy, 60), (Liveness::Stalled, 2)] {
+        cluster.set_liveness(&[first], liveness);
+        let refusal = check_stalls(&cluster.state, &create_stalls(first, seconds), &names, check_removal).unwrap_err();
+        assert_eq!(refusal.is_transient(), seconds == 2, "{refusal}");
+        assert!(refusal.0.contains(&get_name(first)) && !refusal.0.contains("--accept-data-loss"), "{refusal}");
+    }
+}
+
+#[test]
+fn only_the_stalled_server_may_stop() {
+    let cluster = Cluster::new(6, 1);
+    let ([first, second, _], coded) = (cluster.list_member_ids()[0], cluster.create_coded_summary());
+    for (index, is_approved) in [(first, true), (second, false)] {
+        let names = [get_name(index)];
+        let check_request = |state: &MapState| check_stop(state, &names, &[], &coded);
+        check_request(&cluster.state).unwrap();
+        assert_eq!(check_stalls(&cluster.state, &create_stalls(first, 60), &names, check_request).is_ok(), is_approved);
     }
 }
 
