@@ -18,5 +18,3 @@ to accept data loss. The refusal names the stall instead, and the command repeat
 which servers are reachable.
 
 **Cost.** During a stall, these commands can take 10 s longer, or 30 s if new stalls keep starting.
-
-**Unchanged.** `status` reports such a stall as a diagnosis, but its group counts still follow the map's exclusions.

@@ -5,6 +5,7 @@ With CONTROL=1 the pool has enough servers for the exclusion.
 
 import signal
 
+import pytest
 from harness.cluster import get_status, show_epochfs, signal_nodes, stop_nodes
 from harness.disks import set_fault
 from harness.environment import IS_CONTROL
@@ -65,3 +66,13 @@ def test_stop_needs_a_copy_that_does_not_hang():
     show_epochfs("status")
     assert show_epochfs("server", "ok-to-stop", "storage-5", "storage-6").returncode != 0
     assert show_epochfs("server", "maintenance", "--duration", "10m", "storage-5", "storage-6").returncode != 0
+
+
+@pytest.mark.xfail(reason="known issue", strict=False)
+def test_status_counts_no_copy_that_hangs():
+    start_pool(7 if IS_CONTROL else 3, ["storage-0"])
+    hang_disks(["storage-0"])
+    if IS_CONTROL:
+        wait_until(lambda: get_status()["groups"]["degraded"] > 0, 60, "the exclusion of storage-0")
+    else:
+        assert get_status()["groups"]["degraded"] > 0
