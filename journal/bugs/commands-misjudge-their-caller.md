@@ -10,3 +10,4 @@
 **Tests.** `test_queries_through_overlayfs_have_the_permissions_of_their_caller` and `test_root_of_a_container_removes_a_tree_of_its_user`.
 
 **What remains.** The mount cannot see a thread outside its PID namespace, so it still takes the user ID of such a thread's request from the overlay.
+`access/test_overlay_query_from_other_pid_namespace.py` shows that as an expected failure: a user reads a name in root's directory of mode 0700.

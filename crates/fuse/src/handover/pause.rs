@@ -41,12 +41,21 @@ impl MountState {
 
     /// Does most of a pause's work while calls continue, and returns whether it took at most `max_delay`.
     ///
-    /// Each new write waits until the next call, so the buffer becomes small.
-    pub(super) async fn try_prepare_pause(&self, _: &GateGuard<'_>, max_delay: Duration) -> bool {
+    /// Each new write waits until the next call, so the buffer becomes small. The pages are dropped only until
+    /// `has_dropped_pages` is set, because stores are not held, and every drop would refill the buffer with them.
+    pub(super) async fn try_prepare_pause(
+        &self,
+        _: &GateGuard<'_>,
+        max_delay: Duration,
+        has_dropped_pages: &mut bool,
+    ) -> bool {
         self.gate.start_round(GateMode::HoldingWrites);
         let preparation = async {
             self.client.send_accesses().await;
-            self.release_page_leases().await;
+            if !*has_dropped_pages {
+                self.release_page_leases().await;
+                *has_dropped_pages = true;
+            }
             self.save_open_files().await;
         };
         tokio::time::timeout(max_delay, preparation).await.is_ok()

@@ -188,9 +188,10 @@ impl Shared {
         let mut record_obstacle = |text: &str| is_first_attempt.then(|| *obstacle = text.to_owned());
         record_obstacle("the successor has not received the kernel's inodes");
         table_transfer.send_changes(channel).await?;
+        let mut has_dropped_pages = false;
         loop {
             record_obstacle("the buffered writes and mapped pages are not saved yet");
-            while !state.try_prepare_pause(gate_guard, max_delay).await {
+            while !state.try_prepare_pause(gate_guard, max_delay, &mut has_dropped_pages).await {
                 // The successor closes its files, which would count as open for writing. The reply shows that it runs.
                 state.throttle_writes(gate_guard, max_delay, request_files(channel, Vec::new())).await?;
             }
@@ -201,7 +202,7 @@ impl Shared {
                 request_files(channel, state.list_file_references()).await
             };
             state.throttle_writes(gate_guard, max_delay, opening).await?;
-            if state.try_prepare_pause(gate_guard, max_delay).await {
+            if state.try_prepare_pause(gate_guard, max_delay, &mut has_dropped_pages).await {
                 return Ok(());
             }
         }

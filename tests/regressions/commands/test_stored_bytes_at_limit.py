@@ -1,0 +1,55 @@
+"""At the limit of a quota, calls on stored or allocated bytes succeed, also if those end inside a page.
+
+With CONTROL=1 the ranges are whole pages.
+"""
+
+import mmap
+import os
+
+import pytest
+from harness.cluster import get_mount_path, run_epochfs
+from harness.commands import create_quota_tree, get_quota
+from harness.environment import IS_CONTROL, MIB
+from harness.files import ZERO_RANGE, call_fallocate, get_outcome
+from harness.users import start_shared_cluster
+
+HEADER_BYTES = 4096 if IS_CONTROL else 100
+
+
+def create_sparse_file_at_limit(fill_header):
+    start_shared_cluster()
+    tree = create_quota_tree("tree", "--bytes", "100MiB")
+    descriptor = os.open(tree / "table", os.O_RDWR | os.O_CREAT)
+    os.ftruncate(descriptor, 8 * MIB)
+    fill_header(descriptor)
+    os.fsync(descriptor)
+    run_epochfs("quota", "set", tree, "--bytes", get_quota(tree)["used_bytes"])
+    return descriptor
+
+
+def write_header(descriptor):
+    os.pwrite(descriptor, b"h" * HEADER_BYTES, 0)
+
+
+def check_store(descriptor):
+    mapping = mmap.mmap(descriptor, 0)
+    mapping[:4] = b"next"
+    outcome = get_outcome(mapping.flush)
+    data = os.pread(os.open(get_mount_path(1, "tree/table"), os.O_RDONLY), 4, 0)
+    assert (outcome, data) == ("ok", b"next"), f"msync got {outcome}, and the file starts with {data}"
+
+
+@pytest.mark.xfail(reason="known issue", strict=False)
+def test_store_into_a_stored_header():
+    check_store(create_sparse_file_at_limit(write_header))
+
+
+@pytest.mark.xfail(reason="known issue", strict=False)
+def test_store_into_a_zeroed_range():
+    check_store(create_sparse_file_at_limit(lambda descriptor: call_fallocate(descriptor, 0, HEADER_BYTES, ZERO_RANGE)))
+
+
+@pytest.mark.xfail(reason="known issue", strict=False)
+def test_fallocate_of_stored_bytes():
+    outcome = get_outcome(call_fallocate, create_sparse_file_at_limit(write_header), 0, HEADER_BYTES)
+    assert outcome == "ok", f"fallocate of {HEADER_BYTES} stored bytes got {outcome}"
