@@ -9,9 +9,12 @@ emptying them, which would have destroyed the namespace.
 a database's last commit, the shutdown record and the identity record, and in the partial write of the header's copy.
 
 **Fix.** At a start, an unreadable sector reads as zeros, so the existing checksums treat it as torn. Small files are truncated before they are
-rewritten, because a partial write would read the sector. The commit count still detects the loss of a synced commit, and a read error
-of a running member still stops it. The message now advises emptying only while three other members are current.
+rewritten, because a partial write would read the sector. A read error of a running member still stops it. The message now advises
+emptying only while three other members are current.
+
+**Wrong guess.** The first version accepted any number of unreadable sectors, and relied on the commit count to detect the loss of a synced
+commit. The count can be unreadable too, so [read errors erased journals](read-errors-erase-journals.md).
 
 **Tests.** `storage_tests.rs` of `epochfs-raft` makes each such sector unreadable.
 
-**Cost.** None.
+**Cost.** An unreadable last commit looks like a torn one if the count is unreadable or outdated too. The member then counts as an old copy.

@@ -9,6 +9,7 @@ use openraft::testing::log::{StoreBuilder, Suite};
 use redb::{ReadTransaction, ReadableDatabase};
 use tempfile::TempDir;
 
+use crate::log::journal::LogJournal;
 use crate::log::store::LogStore;
 use crate::state::store::StateStore;
 use crate::storage::database::{open_database, read_record, write_record};
@@ -66,6 +67,31 @@ async fn log_opens_with_an_unreadable_sector_in_each_file_that_is_overwritten_in
         let mut log = result.unwrap_or_else(|error| panic!("{name}: {error}"));
         assert_eq!(log.get_position().0, Some(Vote::new(3, 1)), "{name}");
         log.save_vote(&Vote::new(4, 1)).await.unwrap();
+    }
+}
+
+#[test]
+fn journal_accepts_only_the_unreadable_sectors_of_a_torn_last_record() {
+    let disk = MemoryDisk::new("disk", 16 << 20);
+    let mut journal = LogJournal::open(&disk, "log", &mut 0, true).unwrap();
+    disk.sync_directory().unwrap();
+    journal.erase_records().unwrap();
+    (1..=3).for_each(|commit_number| journal.append_record(commit_number, Vec::new()).unwrap());
+    let cases: [(&[u64], bool, Option<u64>); 7] = [
+        (&[], false, Some(3)),
+        (&[3], false, Some(3)),
+        (&[3, 4], true, Some(3)),
+        (&[1], true, None),
+        (&[1], false, None),
+        (&[1, 2], false, None),
+        (&[2, 100], true, None),
+    ];
+    for (sector_indexes, is_count_readable, expected_count) in cases {
+        let torn_disk = disk.copy_after_power_loss(0);
+        sector_indexes.iter().for_each(|&index| torn_disk.make_unreadable("log.journal", index).unwrap());
+        let mut commit_count = 0;
+        let is_open = LogJournal::open(&torn_disk, "log", &mut commit_count, is_count_readable).is_ok();
+        assert_eq!(is_open.then_some(commit_count), expected_count, "{sector_indexes:?}, {is_count_readable}");
     }
 }
 

@@ -18,24 +18,35 @@ const FILE_BYTES: usize = 12;
 
 pub(crate) struct CommitCounter {
     file: Arc<dyn DiskFile>,
+    /// The count when the file was opened, or `None` if it was unreadable.
+    initial_count: Option<u64>,
 }
 
 impl CommitCounter {
-    /// Opens the counter of the log `name`, which has `commit_count` commits. Fails if it lacks a counted one.
-    pub fn open(disk: &dyn Disk, name: &str, commit_count: u64) -> Result<Self, StateError> {
+    /// Opens the counter of the log `name`, and does not change its contents.
+    pub fn open(disk: &dyn Disk, name: &str) -> Result<Self, StateError> {
         let file = disk.open_file(&format!("{name}{FILE_SUFFIX}"))?;
         disk.sync_directory()?;
-        let (bytes, is_readable) = read_file_start(&*file, FILE_BYTES)?;
-        if !is_readable {
+        let (bytes, unreadable_offsets) = read_file_start(&*file, FILE_BYTES)?;
+        let initial_count = unreadable_offsets.is_empty().then(|| decode_record(&bytes).map_or(0, u64::from_le_bytes));
+        Ok(Self { file, initial_count })
+    }
+
+    pub fn is_readable(&self) -> bool {
+        self.initial_count.is_some()
+    }
+
+    /// Fails if the log `name`, which has `commit_count` commits, lacks a counted one. Truncates an unreadable count.
+    pub fn verify_count(&self, name: &str, commit_count: u64) -> Result<(), StateError> {
+        let Some(expected_count) = self.initial_count else {
             // A partial write of an unreadable sector would fail.
-            file.set_length(0)?;
-        }
-        let expected_count = decode_record(&bytes).map_or(0, u64::from_le_bytes);
+            return Ok(self.file.set_length(0)?);
+        };
         if commit_count < expected_count {
             record_coverage("raft: lost commit detected");
             return Err(format!("{name} has {commit_count} intact commits of {expected_count}").into());
         }
-        Ok(Self { file })
+        Ok(())
     }
 
     /// Records that `commit_count` commits are durable. With `is_sole_voter`, it also syncs the count.

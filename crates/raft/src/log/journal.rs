@@ -30,15 +30,41 @@ pub(crate) struct LogJournal {
 
 impl LogJournal {
     /// Opens the journal of the database `name`, which has `commit_count` commits, and adds its own to that count.
-    pub fn open(disk: &dyn Disk, name: &str, commit_count: &mut u64) -> Result<Self, StateError> {
+    ///
+    /// Fails on read errors that a torn write of the next record cannot explain, because they may hide synced records.
+    pub fn open(
+        disk: &dyn Disk,
+        name: &str,
+        commit_count: &mut u64,
+        is_count_readable: bool,
+    ) -> Result<Self, StateError> {
         let file = disk.open_file(&format!("{name}{FILE_SUFFIX}"))?;
         file.reload_from_disk()?;
-        let (bytes, _) = read_file_start(&*file, FILE_BYTES)?;
+        let (bytes, unreadable_offsets) = read_file_start(&*file, FILE_BYTES)?;
         let mut journal = Self { file, end_offset: 0, entries: Vec::new() };
-        while let Some((length, entries)) = read_record(&bytes, journal.end_offset, *commit_count + 1) {
+        while let Some((length, commit_number, entries)) = read_record(&bytes, journal.end_offset)
+            && commit_number == *commit_count + 1
+        {
             record_coverage("raft: journal record replayed");
             *commit_count += 1;
             journal.add_record(length, entries);
+        }
+        if is_count_readable && unreadable_offsets.is_empty() {
+            return Ok(journal);
+        }
+        let next_record = journal.end_offset..journal.end_offset + MAX_RECORD_BYTES + RECORD_ALIGNMENT_BYTES;
+        let is_in_next_record = unreadable_offsets.iter().all(|&offset| next_record.contains(&(offset as usize)));
+        // Each sector can be a whole record, and only the count detects that several are missing.
+        let may_hide_records = !is_count_readable && unreadable_offsets.len() > 1;
+        let mut records =
+            (0..bytes.len()).step_by(RECORD_ALIGNMENT_BYTES).filter_map(|offset| read_record(&bytes, offset));
+        if !is_in_next_record || may_hide_records || records.any(|(_, number, _)| number > *commit_count) {
+            let sector_count = unreadable_offsets.len() + usize::from(!is_count_readable);
+            return Err(format!(
+                "{sector_count} sectors of the journal and the commit count of {name} are unreadable, and synced \
+                 commits may follow commit {commit_count}. Start again once the disk is readable"
+            )
+            .into());
         }
         Ok(journal)
     }
@@ -76,10 +102,10 @@ impl LogJournal {
     }
 }
 
-/// Returns the length and the entries of the record at `offset`, if it is intact and has `expected_number`.
-fn read_record(bytes: &[u8], offset: usize, expected_number: u64) -> Option<(usize, Vec<Entry>)> {
+/// Returns the length, the commit number and the entries of the record at `offset`, if it is intact.
+fn read_record(bytes: &[u8], offset: usize) -> Option<(usize, u64, Vec<Entry>)> {
     let (length, rest) = bytes.get(offset..)?.split_first_chunk::<LENGTH_BYTES>()?;
     let record = rest.get(..u32::from_le_bytes(*length) as usize)?;
     let (commit_number, entries): (u64, _) = decode_record(record).ok()?;
-    (commit_number == expected_number).then_some((record.len(), entries))
+    Some((record.len(), commit_number, entries))
 }

@@ -52,8 +52,9 @@ impl LogWriter {
         let transaction = database.begin_read()?;
         let mut commit_count = read_record(&transaction, COUNT_RECORD)?.unwrap_or(0);
         let purged_end_index = read_record::<LogId>(&transaction, PURGED_RECORD)?.next_index();
-        let journal = LogJournal::open(&*disk, name, &mut commit_count)?;
-        let counter = CommitCounter::open(&*disk, name, commit_count)?;
+        let counter = CommitCounter::open(&*disk, name)?;
+        let journal = LogJournal::open(&*disk, name, &mut commit_count, counter.is_readable())?;
+        counter.verify_count(name, commit_count)?;
         let has_shutdown_record = has_shutdown_record(&*disk, commit_count)?;
         let mut writer = Self { disk, has_shutdown_record, database, journal, counter, commit_count, purged_end_index };
         writer.commit_transaction(Vec::new())?;

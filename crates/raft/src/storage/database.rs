@@ -26,31 +26,31 @@ pub(crate) fn remove_if_present(disk: &dyn Disk, name: &str) -> io::Result<()> {
     if has_file(disk, name)? { disk.remove_file(name) } else { Ok(()) }
 }
 
-/// Fills `buffer` from `offset`, with zeros for each unreadable sector. Returns whether all sectors were readable.
+/// Fills `buffer` from `offset`, with zeros for each unreadable sector. Returns the offsets of those sectors.
 ///
 /// A power loss can leave a sector with an unsynced write unreadable. The caller's checksums then treat it as torn.
-pub(crate) fn read_or_zero_sectors(file: &dyn DiskFile, offset: u64, buffer: &mut [u8]) -> io::Result<bool> {
+pub(crate) fn read_or_zero_sectors(file: &dyn DiskFile, offset: u64, buffer: &mut [u8]) -> io::Result<Vec<u64>> {
     match file.read_at(offset, buffer) {
         Err(error) if error.kind() != io::ErrorKind::UnexpectedEof => {}
-        result => return result.map(|()| true),
+        result => return result.map(|()| Vec::new()),
     }
-    let mut is_readable = true;
+    let mut unreadable_offsets = Vec::new();
     for (sector_offset, sector) in (offset..).step_by(SECTOR_BYTES).zip(buffer.chunks_mut(SECTOR_BYTES)) {
         if let Err(error) = file.read_at(sector_offset, sector) {
             record_coverage("raft: unreadable sector skipped");
-            tracing::warn!(?file, sector_offset, %error, "treating an unreadable sector as a torn write");
+            tracing::warn!(?file, sector_offset, %error, "cannot read a sector, which a power loss may have torn");
             sector.fill(0);
-            is_readable = false;
+            unreadable_offsets.push(sector_offset);
         }
     }
-    Ok(is_readable)
+    Ok(unreadable_offsets)
 }
 
 /// Returns up to `max_bytes` from the start of `file`, and the result of [`read_or_zero_sectors`].
-pub(crate) fn read_file_start(file: &dyn DiskFile, max_bytes: usize) -> io::Result<(Vec<u8>, bool)> {
+pub(crate) fn read_file_start(file: &dyn DiskFile, max_bytes: usize) -> io::Result<(Vec<u8>, Vec<u64>)> {
     let mut bytes = vec![0; max_bytes.min(file.get_length()? as usize)];
-    let is_readable = read_or_zero_sectors(file, 0, &mut bytes)?;
-    Ok((bytes, is_readable))
+    let unreadable_offsets = read_or_zero_sectors(file, 0, &mut bytes)?;
+    Ok((bytes, unreadable_offsets))
 }
 
 /// Opens the database in the file `name` and verifies its checksums. A missing one is created atomically.

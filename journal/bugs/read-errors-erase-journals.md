@@ -1,0 +1,21 @@
+# Read errors at a start made members erase their journals
+
+**Found by** a model tester, in the [fix for unreadable torn sectors](unreadable-torn-sector-stops-members.md). No release has the bug.
+
+**Symptom.** Reads of `raft-log.journal` and `raft-log.commit-count` gave `EIO` on all members during one start. The members started
+without an error, and none of 100 confirmed directories existed.
+
+**Cause.** Any number of unreadable sectors read as zeros. The count then expected no commit, and the start overwrote the intact records.
+
+**Fix.** After a read error in either file, the start fails before it changes them, unless all of these hold:
+
+- The journal's unreadable sectors are within the 36 KiB after its last valid record, where a torn append would be.
+- No intact record has a later commit number.
+- If the count is unreadable, at most one sector of the journal is. One power loss can tear both, because the count is not synced.
+
+**Tests.** `tests/regressions/disks/test_read_error_erases_journal.py`, and
+`journal_accepts_only_the_unreadable_sectors_of_a_torn_last_record` in `epochfs-raft`.
+
+**Cost.** A member does not start if a power loss leaves its count and several sectors of a record unreadable, or sectors of the
+erasure of its journal during a start. Read errors that affect only the last records still pass as a torn write if the count does not
+reveal them, and so do those of the database's last commit.
