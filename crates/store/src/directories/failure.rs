@@ -122,7 +122,11 @@ pub(crate) fn probe_disk(disk: &dyn Disk) -> Result<(), StoreError> {
     let path = FilePath(disk, PROBE_NAME);
     let write = || {
         let file = path.check_io("open", disk.open_file(PROBE_NAME))?;
-        path.check_io("write", file.write_at(0, &mut [IoSlice::new(&[0])]))?;
+        if file.write_at(0, &mut [IoSlice::new(&[0])]).is_err() {
+            // A partial write of a torn sector fails if that is unreadable.
+            path.check_io("truncate", file.set_length(0))?;
+            path.check_io("write", file.write_at(0, &mut [IoSlice::new(&[0])]))?;
+        }
         path.check_io("sync", file.sync_data())
     };
     write().or_else(|error: StoreError| if error.is_out_of_space() { Ok(()) } else { Err(error) })
