@@ -12,4 +12,4 @@ effect or is saved. Checking a flag after each write was rejected: that write wo
 
 **Test.** `client/test_end_of_mount.py`.
 
-**Cost.** Two atomic operations for each write. A `close` waits for a write that waits for another client.
+**Cost.** Two atomic operations for each write. The wait for running writes caused [a regression](blocked-write-prevents-saves-at-sigterm.md).

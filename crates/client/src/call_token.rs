@@ -5,6 +5,7 @@
 //! has a deadline that it records with [`begin_request`].
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use epochfs_data_client::AttemptCheck;
@@ -16,6 +17,9 @@ use tokio::sync::{Notify, RwLock};
 
 use crate::Error;
 use crate::session::run_to_completion;
+
+/// How long a close waits for the running changes of open files, after it has saved the returned ones.
+const RUNNING_CHANGE_TIMEOUT: Duration = Duration::from_secs(5);
 
 tokio::task_local! {
     static CURRENT_TOKEN: Option<CallToken>;
@@ -231,6 +235,8 @@ pub(crate) struct CancelledCalls {
     calls: Mutex<Vec<(Option<InodeId>, CallToken)>>,
     /// Each change of an open file holds it shared. The client's close takes it for good.
     close_lock: Arc<RwLock<()>>,
+    /// Whether the close has stopped waiting for `close_lock`. No change of an open file starts or succeeds afterwards.
+    has_close_timed_out: AtomicBool,
 }
 
 /// Withdraws and records a call when it is dropped, unless `token` was taken.
@@ -286,8 +292,31 @@ impl CancelledCalls {
     }
 
     /// Refuses all later changes of open files, and waits for the running ones. A save then covers every confirmed one.
-    pub async fn refuse_file_changes(&self) {
-        std::mem::forget(self.close_lock.write().await);
+    ///
+    /// A running change can wait for another client, so `save` runs meanwhile. A change that is still running
+    /// [`RUNNING_CHANGE_TIMEOUT`] after `save` fails, whether or not it takes effect.
+    pub async fn refuse_file_changes(&self, save: impl Future) {
+        let time_out = async {
+            save.await;
+            tokio::time::sleep(RUNNING_CHANGE_TIMEOUT).await;
+            self.has_close_timed_out.store(true, Ordering::SeqCst);
+        };
+        tokio::select! {
+            biased;
+            guard = self.close_lock.write() => std::mem::forget(guard),
+            () = time_out => {}
+        }
+    }
+
+    /// Returns how long [`Self::refuse_file_changes`] can wait after its `save`.
+    pub fn get_max_close_delay(&self) -> Duration {
+        // The guard of each running change owns a reference.
+        if Arc::strong_count(&self.close_lock) > 1 { RUNNING_CHANGE_TIMEOUT } else { Duration::ZERO }
+    }
+
+    fn check_close_timeout(&self, inode_id: Option<InodeId>) -> Result<(), Error> {
+        let is_refused = inode_id.is_some() && self.has_close_timed_out.load(Ordering::SeqCst);
+        if is_refused { Err(Error::SessionEnded) } else { Ok(()) }
     }
 
     /// Runs `change` in its own task, after the cancelled calls. Dropping the future withdraws it, unless it belongs to
@@ -300,6 +329,7 @@ impl CancelledCalls {
         self.wait_for_calls(inode_id).await;
         let lock_close = |_| self.close_lock.clone().try_read_owned().map_err(|_| Error::SessionEnded);
         let close_guard = inode_id.map(lock_close).transpose()?;
+        self.check_close_timeout(inode_id)?;
         let change = change.inspect(|_| drop(close_guard));
         let (token, new_token) = match find_current_token() {
             Some(token) => (token, None),
@@ -312,6 +342,8 @@ impl CancelledCalls {
         let mut guard = CancellationGuard { calls: self, inode_id, token: new_token };
         let result = run_to_completion(token.run_call(change)).await;
         guard.token = None;
+        // The last save of the close may have missed this change.
+        self.check_close_timeout(inode_id)?;
         result
     }
 }

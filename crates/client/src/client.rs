@@ -34,7 +34,7 @@ struct Shared {
 
 impl Shared {
     async fn close_session(&self, session: &Session) -> Result<(), Error> {
-        self.resources.cancelled_calls.refuse_file_changes().await;
+        self.resources.cancelled_calls.refuse_file_changes(session.sync_inodes()).await;
         self.resources.cancelled_calls.wait_for_calls(None).await;
         session.close().await?;
         let evicted_sessions = Vec::from_iter(self.evicted_sessions.lock().iter().filter_map(Weak::upgrade));
@@ -54,8 +54,8 @@ impl Client {
 
     /// Saves the writes of all files, and ends the session. Later calls fail with [`Error::SessionEnded`].
     ///
-    /// It first waits for the running writes. It fails if a file that is still open has lost a write. A repeated call
-    /// has the same result.
+    /// A write that is still running 5 s after the others are saved fails, and may have taken effect. The close fails if
+    /// a file that is still open has lost a write. A repeated call has the same result.
     pub async fn close(&self) -> Result<(), Error> {
         let shared = self.shared.clone();
         run_to_completion(async move {

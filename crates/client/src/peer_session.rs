@@ -60,7 +60,7 @@ impl Client {
         let give_up = async {
             loop {
                 let was_clean = session.is_clean() && !session.has_lost_writes();
-                tokio::time::sleep(timeout).await;
+                tokio::time::sleep(timeout + session.resources.cancelled_calls.get_max_close_delay()).await;
                 if was_clean && session.is_clean() {
                     break;
                 }

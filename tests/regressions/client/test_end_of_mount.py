@@ -5,9 +5,18 @@ import signal
 import threading
 import time
 
-from harness.cluster import get_mount_path, get_mount_point, run_epochfs, start_cluster, stop_nodes
+import pytest
+from harness.cluster import (
+    get_mount_path,
+    get_mount_point,
+    list_session_ids,
+    run_epochfs,
+    signal_nodes,
+    start_cluster,
+    stop_nodes,
+)
 from harness.environment import CLUSTER_DIRECTORY
-from harness.files import write_file
+from harness.files import read_file, write_file
 from harness.processes import Call, Worker, run_program, wait_until
 
 RECORD = b"x" * 4096
@@ -43,3 +52,24 @@ def test_sigterm_of_a_detached_mount_leaves_the_newer_one():
     stop_nodes(["mount-0"], signal.SIGTERM)
     write_file(get_mount_path(0, "checkpoint"), b"saved")
     assert get_mount_path(1, "checkpoint").exists(), "the saved file is in the local directory below the mount point"
+
+
+@pytest.mark.parametrize("record_count", [0, 25])
+def test_sigterm_saves_and_ends_the_session_beside_a_blocked_write(record_count):
+    start_cluster("--servers", 3, "--mounts", 3, "--groups", 16, "--session-timeout", "120s")
+    write_file(get_mount_path(0, "log"), b"a")
+    logger, mapper, writer = Worker(), Worker(), Worker()
+    log = logger.evaluate_expression(f"os.open('{get_mount_path(0, 'log')}', os.O_WRONLY | os.O_APPEND)")
+    mapped_log = mapper.evaluate_expression(f"os.open('{get_mount_path(1, 'log')}', os.O_RDWR)")
+    mapper.evaluate_expression(f"globals().update(mapping=__import__('mmap').mmap({mapped_log}, 0)), mapping[0]")
+    output = writer.evaluate_expression(f"os.open('{get_mount_path(0, 'output')}', os.O_WRONLY | os.O_CREAT)")
+    signal_nodes(signal.SIGSTOP, ["mount-1"])
+    # The append waits for the lease of the paused mount. If it starts after SIGTERM, the assertions hold too.
+    logger.send_expression(f"os.write({log}, b'x')")
+    time.sleep(2)
+    data = RECORD * record_count
+    assert writer.evaluate_expression(f"os.write({output}, b'x' * {len(data)})") == len(data)
+    stop_nodes(["mount-0"], signal.SIGTERM)
+    signal_nodes(signal.SIGCONT, ["mount-1"])
+    assert list_session_ids("mount-0") == []
+    assert read_file(get_mount_path(2, "output")) == data
