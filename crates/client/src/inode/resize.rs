@@ -63,8 +63,12 @@ impl Inode {
         self.lock_lease_exclusively(LeaseDemand::Growth).await
     }
 
-    /// Returns false if a trim waits for the `Range` leases. The lease lock must be held exclusively.
+    /// Returns false if the `Range` lease has been returned, or a trim waits for it. The lease lock must be held
+    /// exclusively.
     async fn grow_under_range_lease(self: &Arc<Self>, size: u64, known_error_count: u64) -> Result<bool, Error> {
+        if !self.state.lock().holds_range_lease() {
+            return Ok(false);
+        }
         let (change_guard, time) = (begin_change()?, self.session.estimate_service_time());
         self.state.lock().size.record_change(0, time);
         drop(change_guard);
@@ -85,7 +89,6 @@ impl Inode {
         let keeps_ranges = self.get_lease() == Lease::Range && (is_grow_only || size >= self.get_size().await?);
         if keeps_ranges
             && let _lease_guard = self.lease_lock.write().await
-            && self.state.lock().holds_range_lease()
             && self.grow_under_range_lease(size, known_error_count).await?
         {
             return Ok(true);
