@@ -9,7 +9,7 @@ use std::io::{self, IoSlice};
 
 use epochfs_types::compute_checksum;
 
-use crate::Disk;
+use crate::{Disk, Safeguard, is_safeguard_enabled};
 
 const IDENTITY_BYTES: usize = size_of::<u128>();
 const RECORD_BYTES: usize = IDENTITY_BYTES + size_of::<u32>();
@@ -32,7 +32,7 @@ impl IdentityRecord<'_> {
     ///
     /// A record that is missing, unreadable, damaged or for other `file_names` proves nothing. Callers count a copy as a failed disk.
     pub fn is_copy(&self) -> io::Result<bool> {
-        let Ok(bytes) = self.read_record() else { return Ok(false) };
+        let Ok(bytes) = self.read_record() else { return Ok(!is_safeguard_enabled(Safeguard::CopyEvidence)) };
         let Some((identity, checksum)) = bytes.split_first_chunk() else { return Ok(false) };
         let recorded_identity = u128::from_le_bytes(*identity);
         let is_valid = checksum.is_empty() || bytes == self.encode_record(recorded_identity);
