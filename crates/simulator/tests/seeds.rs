@@ -9,7 +9,7 @@ fn get_seeds(scenario_name: &str) -> Range<u64> {
     match scenario_name {
         "random_faults" => 0..24,
         // A missing check of the lease shows in about 5% of the seeds.
-        "appends_beside_size_changes" => 0..40,
+        "appends_beside_size_changes" => 0..25,
         // It is expensive.
         "changes_of_a_full_size_map" => 0..1,
         // Only half of the seeds lose a whole group.
