@@ -118,6 +118,8 @@ describes the present, and [known issues](../docs/users/known-issues.md) lists t
 - [Write path: where a checkpoint's processor time goes](design/write-path.md)
 - [Telling an uninspected `ftruncate` from the kernel's rollback](design/write-rollbacks.md)
 - [A writer beside its readers](design/write-turns.md)
+- [Overload: what remains, and a plan](design/overload.md)
+- [One kind of reservation for the whole pool (not built)](design/pool-wide-reservations.md)
 
 ## Bugs, by cause
 
@@ -141,3 +143,117 @@ describes the present, and [known issues](../docs/users/known-issues.md) lists t
 | [Slow disks and overloaded nodes](bugs/slow-nodes.md) | A node was alive, but answered too late or had exhausted a resource. |
 | [Members, credentials and upgrades](bugs/membership.md) | A change of a service's members, credentials or version reached only some of the processes. |
 | [Repair priorities, reports and commands](bugs/reports.md) | A count of copies, an estimate or a command's check did not match the cluster's state. |
+
+## Single bugs
+
+- [`disk add` made a filled pool full (open before `upgrade finish`)](bugs/added-capacity-raises-the-reserve.md)
+- [A server forgot its added disks, and formatted itself](bugs/added-disks-forgotten.md)
+- [Writes into allocated or stored bytes got `EDQUOT`](bugs/allocated-writes-at-quota.md)
+- [A leaked authority could not be replaced](bugs/authority-cannot-be-replaced.md)
+- [One blocked write kept `SIGTERM` from saving any file](bugs/blocked-write-prevents-saves-at-sigterm.md)
+- [A server's capacity ignored added disks](bugs/capacity-ignores-added-disks.md)
+- [Queries and commands misjudged their caller](bugs/commands-misjudge-their-caller.md)
+- [Two counts around a commit were wrong](bugs/commit-miscounts.md)
+- [Congestion replaces coded writes with three copies (open)](bugs/congestion-replicates-writes.md)
+- [`coding convert --wait` trusted an old policy](bugs/convert-wait-uses-old-policy.md)
+- [The test of the safeguard `CopyEvidence` passed only by chance](bugs/copy-evidence-detected-by-chance.md)
+- [A credit for a directory without a quota made members diverge, and could abort them all](bugs/credit-before-quota-diverges.md)
+- [A cut-off primary was never excluded in a quiet pool](bugs/cut-off-primary-in-quiet-pool.md)
+- [One user's deep directory made backups unrestorable, and broke the status page](bugs/deep-directories-exceed-replies.md)
+- [An `O_DIRECT` read into a shared mapping is lost: no fix found](bugs/direct-read-into-mapping.md)
+- [`disk drain --wait` succeeded with data left](bugs/disk-drain-returns-early.md)
+- [The remedies for a failed disk lacked `--config`](bugs/disk-remedies-lack-config.md)
+- [The drain of a returned store ended without three copies](bugs/drain-ends-still-coded.md)
+- [The preview of a drain showed a fill of 0%](bugs/drain-preview-omits-coded-data.md)
+- [A dropped write replaced another client's later, saved write](bugs/dropped-write-overwrites-later-one.md)
+- [`status` named no restore for an emptied majority](bugs/emptied-majority-has-no-remedy.md)
+- [An emptied member counted as current](bugs/emptied-member-counts-as-current.md)
+- [A server that restarted empty stopped its own repair, and all writes](bugs/emptied-server-reserves-copies.md)
+- [An emptied map service accepted revoked credentials](bugs/empty-map-accepts-revoked-credentials.md)
+- [An empty server refused its second start](bugs/empty-server-refuses-second-start.md)
+- [An eviction released the allocation of an empty file](bugs/eviction-releases-allocation.md)
+- [A running former member made all mounts hang](bugs/former-member-cancels-long-poll.md)
+- [A former member made processes forget the current ones](bugs/former-member-hides-current-ones.md)
+- [A library truncation that grew a file raced with another client's append](bugs/growth-under-returned-range-lease.md)
+- [The failure of an idle server's only disk was not detected](bugs/idle-only-disk-fails-unnoticed.md)
+- [A checkpoint that root had made immutable was removed](bugs/immutable-checkpoint-removed.md)
+- [Issued files contained the authority's private key](bugs/issued-files-contain-authority-key.md)
+- [After a killed `mount --replace`, saves waited for 30 s](bugs/killed-successor-blocks-saves.md)
+- [A disk that was mounted after the start was not read](bugs/late-disk-not-read.md)
+- [Readable fragments of late disks are reported as damaged (open)](bugs/late-disks-in-a-filled-pool.md)
+- [`cp` and `tar --sparse` copied a mapped file as zeros](bugs/mapped-stores-copied-as-zeros.md)
+- [The metadata members diverged, and saved files vanished at a leader change](bugs/members-diverge-at-quota-removal.md)
+- [A metadata queue of over 4 s stops all progress (open)](bugs/metadata-queue-stops-progress.md)
+- [`discard-lost-data` destroyed intact files, and a restore returned zeros](bugs/missing-payloads-counted-as-loss.md)
+- [The move of a directory with a hard link took a file out of its quota](bugs/moved-link-leaves-quota.md)
+- [A write after `coding convert` was converted too](bugs/new-write-converted-by-old-request.md)
+- [No alert fired for a health that the metadata service lowered](bugs/no-alert-for-metadata-health.md)
+- [One user could exhaust the purge rules](bugs/one-user-exhausts-purge-rules.md)
+- [An open under a recalled `LeaseGuard` deadlocked its holder](bugs/open-under-guard-deadlocks.md)
+- [`locate --damaged` listed intact files as lost](bugs/outdated-corruption-report.md)
+- [Overwrites of coded data got `ENOSPC` although they fitted](bugs/overwrites-get-enospc.md)
+- [An overwrite at a limit waited for the measurements of all quotas](bugs/overwrites-wait-for-measurements.md)
+- [At a quota's limit, calls on a partly stored page get `EDQUOT` (open)](bugs/partial-pages-at-quota.md)
+- [`SIGKILL` and `pthread_cancel` did not end a preloaded `pwrite`](bugs/preloaded-write-ignores-signals.md)
+- [A purge removed files whose reads had changed no access time](bugs/purge-misses-reads.md)
+- [A purge trusted wall clocks](bugs/purge-trusts-wall-clocks.md)
+- [Puts that wait for two minutes become three copies (open)](bugs/put-queue-collapses.md)
+- [A scripted move of all members disconnected running processes](bugs/quick-move-disconnects-processes.md)
+- [Read errors at a start made members erase their journals](bugs/read-errors-erase-journals.md)
+- [Reads that wait for over 60 s are repeated (open)](bugs/read-queue-collapses.md)
+- [Reading a checkpoint made its duration almost 0](bugs/read-resets-checkpoint-duration.md)
+- [Calls under a quota hung while another process kept writing](bugs/recalled-credits-starve-writers.md)
+- [The status page lost its checkpoints when the members restarted](bugs/recent-checkpoints-lost-at-restart.md)
+- [A refused write changes bytes beyond its count (open)](bugs/refused-write-changes-later-stripe.md)
+- [A refused `fallocate` had already zeroed its range](bugs/refused-zero-range.md)
+- [`remove --lost` advised giving up intact data](bugs/remove-lost-advised-data-loss.md)
+- [A removed tree reappeared](bugs/removed-tree-reappears.md)
+- [`rename` gets `ESTALE` after another mount has moved its directories (open)](bugs/rename-of-moved-directories.md)
+- [Running clients were evicted behind a metadata queue](bugs/renewals-wait-behind-requests.md)
+- [A repeated `Client::close` returned `Ok` after a lost write](bugs/repeated-client-close-hides-loss.md)
+- [`mount --replace` was refused beside continuous mapped stores](bugs/replacement-refused-beside-mapped-stores.md)
+- [`mount --replace` stalled a writer until its whole buffer was saved](bugs/replacement-stalls-writer.md)
+- [`mount --replace` deadlocked if it inherited a file of the mount](bugs/replacement-waits-for-own-descriptor.md)
+- [A rename that lowered the usage got `EDQUOT`](bugs/replacing-rename-gets-edquot.md)
+- [A requested conversion used up the repair reserve](bugs/requested-conversion-takes-reserve.md)
+- [One unused byte of a reservation lifted the enclosing limits](bugs/reservation-lifts-enclosing-limits.md)
+- [Reservations of copies overfilled the servers after a change of the pool](bugs/reservations-overfill-servers.md)
+- [A write within a reservation waited for a request of another tree](bugs/reserved-writes-wait-for-other-trees.md)
+- [A restore disabled `--priority high`](bugs/restore-disables-priority.md)
+- [After a failed `upgrade finish`, a restore dropped ACLs](bugs/restore-drops-newer-fields.md)
+- [A restore brought back a checkpoint that was being removed](bugs/restore-returns-removed-checkpoint.md)
+- [A restore returned the deleted files of a detached tree as zeros](bugs/restore-skips-detached-trees.md)
+- [After a restore, `checkpoint commit` accepted cut files](bugs/restored-partial-checkpoint-commits.md)
+- [A deleted, closed file kept its quota](bugs/retained-file-keeps-quota.md)
+- [The remains of a removed tree escaped their quotas](bugs/returned-tree-escapes-quota.md)
+- [A file that was rewritten after its node's failure was still refused](bugs/rewritten-file-is-refused.md)
+- [The measurement of a scattered file ended after 2,048 records](bugs/scattered-file-measured-in-part.md)
+- [A page read makes a `sendfile` into a shared file return a short count (open)](bugs/sendfile-waits-for-own-page-read.md)
+- [A write cleared the setuid bit after its data, and root always kept it](bugs/set-id-bits-cleared-late.md)
+- [A checkpoint that a quota had cut short replaced the good one](bugs/short-checkpoint-replaces-good-one.md)
+- [A short write prevents `mount --replace` while its descriptor stays open (open)](bugs/short-write-prevents-replacement.md)
+- [`SIGTERM` of a detached mount removed the newer mount at its path](bugs/sigterm-detaches-newer-mount.md)
+- [A mount that got `SIGTERM` discarded writes that had returned](bugs/sigterm-discards-returned-writes.md)
+- [Two snapshots of a clean shutdown lost changes while two members were missing](bugs/snapshots-beside-two-missing-members.md)
+- [Overwritten and truncated bytes of a sparse file consumed quota](bugs/sparse-overwrites-consume-quota.md)
+- [Approvals counted hung servers that the detector did not exclude](bugs/stalled-servers-without-substitutes.md)
+- [The group counts of `status` include the copies of a stalled server that is not excluded (open)](bugs/status-counts-stalled-copies.md)
+- [An idle status page did not learn new members](bugs/status-page-misses-new-members.md)
+- [A short stop of the only spare converted data under the policy `coded`](bugs/stopped-spare-converts-data.md)
+- [A store on an added disk is replaced when the map service has no current record (open)](bugs/store-replaced-without-a-record.md)
+- [A successor that runs out of descriptors after its commit ends the mount (open)](bugs/successor-fails-after-commit.md)
+- [`syncfs` missed stores to a mapping](bugs/syncfs-misses-mapped-stores.md)
+- [`syncfs` returned 0 without the writes of a killed process](bugs/syncfs-skips-released-files.md)
+- [A refusal in a background task restarted the metadata leader without a log line](bugs/task-refusal-restarts-leader.md)
+- [Users removed what `rm -r` could not](bugs/tree-commands-exceed-rm.md)
+- [The trial of one backup deleted or converted data that another one needed](bugs/trial-restore-changes-data.md)
+- [After a large job dies, its files stay blocked for minutes (open)](bugs/trims-block-files-after-eviction.md)
+- [One apply did unbounded work for allocated pieces and nested quotas](bugs/unbounded-quota-and-piece-applies.md)
+- [An unreadable sector in the file `probe` excluded a healthy server](bugs/unreadable-probe-sector-excludes-server.md)
+- [An unreadable torn sector kept all members from starting](bugs/unreadable-torn-sector-stops-members.md)
+- [Hung servers and failed disks counted as copies](bugs/unusable-copies-counted.md)
+- [`upgrade finish` accepted metadata members that had diverged](bugs/upgrade-finish-accepts-diverged-members.md)
+- [A user could cancel another's check of a checkpoint](bugs/user-cancels-foreign-checks.md)
+- [`verify` counted repairs that were not stored](bugs/verify-counts-unstored-repairs.md)
+- [A waiting `mount --replace` kept closed files open](bugs/waiting-successor-keeps-files-open.md)
+- [Writes stored more than they reported](bugs/writes-exceed-their-count.md)
