@@ -209,6 +209,7 @@ describes the present, and [known issues](../docs/users/known-issues.md) lists t
 - [`remove --lost` advised giving up intact data](bugs/remove-lost-advised-data-loss.md)
 - [A removed tree reappeared](bugs/removed-tree-reappears.md)
 - [`rename` gets `ESTALE` after another mount has moved its directories (open)](bugs/rename-of-moved-directories.md)
+- [A mount whose requests stall is not evicted, and blocks other mounts (open)](bugs/renewals-keep-a-stalled-mount.md)
 - [Running clients were evicted behind a metadata queue](bugs/renewals-wait-behind-requests.md)
 - [A repeated `Client::close` returned `Ok` after a lost write](bugs/repeated-client-close-hides-loss.md)
 - [`mount --replace` was refused beside continuous mapped stores](bugs/replacement-refused-beside-mapped-stores.md)

@@ -18,4 +18,5 @@ without an error, and none of 100 confirmed directories existed.
 
 **Cost.** A member does not start if a power loss leaves its count and several sectors of a record unreadable, or sectors of the
 erasure of its journal during a start. Read errors that affect only the last records still pass as a torn write if the count does not
-reveal them, and so do those of the database's last commit.
+reveal them, and so do those of the database's last commit. `journal_does_not_drop_a_synced_record_beside_an_unreadable_count` shows
+that as an expected failure. The first fix stays, because one power loss could stop all members for good without it.
