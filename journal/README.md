@@ -174,6 +174,7 @@ describes the present, and [known issues](../docs/users/known-issues.md) lists t
 - [An eviction released the allocation of an empty file](bugs/eviction-releases-allocation.md)
 - [A running former member made all mounts hang](bugs/former-member-cancels-long-poll.md)
 - [A former member made processes forget the current ones](bugs/former-member-hides-current-ones.md)
+- [A growing `fallocate` still rarely deadlocks with a held read (open)](bugs/growing-fallocate-still-deadlocks.md)
 - [A library truncation that grew a file raced with another client's append](bugs/growth-under-returned-range-lease.md)
 - [The failure of an idle server's only disk was not detected](bugs/idle-only-disk-fails-unnoticed.md)
 - [A checkpoint that root had made immutable was removed](bugs/immutable-checkpoint-removed.md)
