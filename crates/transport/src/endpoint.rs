@@ -14,6 +14,7 @@ use rustc_hash::FxHashMap;
 use crate::accept_backlog::AcceptBacklog;
 use crate::handshake::Hello;
 use crate::revocation::Revocations;
+use crate::saturation::Saturation;
 use crate::{Channel, Credentials, Router, ServerOptions};
 
 /// Options of all connections of an [`Endpoint`].
@@ -40,6 +41,7 @@ pub(crate) struct Settings {
     /// For the address of each leader, that of the follower that has named it last.
     pub tunnel_routes: Arc<Mutex<FxHashMap<String, String>>>,
     pub accept_backlog: Arc<AcceptBacklog>,
+    pub saturation: Arc<Saturation>,
 }
 
 impl Settings {
@@ -77,6 +79,7 @@ impl Endpoint {
             executor: None,
             tunnel_routes: Arc::default(),
             accept_backlog: Arc::default(),
+            saturation: Arc::default(),
         };
         Self { settings: Arc::new(settings), channels: Arc::default() }
     }
@@ -111,6 +114,11 @@ impl Endpoint {
     /// Returns whether new connections wait or are refused, for lack of processor time or file descriptors.
     pub fn has_accept_backlog(&self) -> bool {
         self.settings.accept_backlog.is_present()
+    }
+
+    /// Returns whether payloads have recently waited for the network link of this server, in either direction.
+    pub fn is_link_saturated(&self) -> bool {
+        self.settings.saturation.is_present()
     }
 
     /// Closes the incoming and outgoing connections of the peers that hold one of `ids`, and refuses new ones.
