@@ -39,18 +39,21 @@ pub struct Truncation {
 struct GroupSearch {
     /// The versions that none of them covers. `None` before the first report.
     missing_versions: Option<Vec<VersionRange>>,
-    file_mask: u128,
+    /// The indexes of the files that any of them stores.
+    file_indexes: Vec<usize>,
 }
 
 impl GroupSearch {
-    /// Adds the report of one copy, and returns the group's file mask once the reports cover every version.
-    fn add_copy(&mut self, copy: StoredFiles) -> Option<u128> {
-        self.file_mask |= copy.file_mask;
+    /// Adds the report of one copy, and returns the group's files once the reports cover every version.
+    fn add_copy(&mut self, copy: StoredFiles) -> Option<Vec<usize>> {
+        self.file_indexes.extend(copy.iter_files());
+        self.file_indexes.sort_unstable();
+        self.file_indexes.dedup();
         let missing_versions = match &self.missing_versions {
             None => copy.missing_versions,
             Some(ranges) => intersect_versions(ranges, &copy.missing_versions),
         };
-        self.missing_versions.insert(missing_versions).is_empty().then_some(self.file_mask)
+        self.missing_versions.insert(missing_versions).is_empty().then(|| std::mem::take(&mut self.file_indexes))
     }
 }
 
@@ -76,7 +79,7 @@ impl StorageClient {
 
     /// Makes each of `truncations` durable in the groups that store anything of its file.
     ///
-    /// There are at most [`FindStoredFiles::MAX_FILE_COUNT`], of different files. No write to them may be able to arrive
+    /// There are at most [`FindStoredFiles::get_max_file_count`], of different files. No write to them may be able to arrive
     /// at this client's epoch or later, until the caller has finished the truncations.
     ///
     /// The other groups get no generation, so a `Truncate` that reached one of them later would discard newer writes.
@@ -100,13 +103,12 @@ impl StorageClient {
         let mut backoff = create_backoff();
         loop {
             let map = self.shared.routing.get_map();
-            let file_masks = self.search_groups(&map, &data_ids, &mut remaining_groups).await?;
-            if !file_masks.is_empty() && !confirm_pending().await {
+            let file_groups = self.search_groups(&map, &data_ids, &mut remaining_groups).await?;
+            if file_groups.iter().any(|groups| !groups.is_empty()) && !confirm_pending().await {
                 return Ok(false);
             }
-            let files = truncations.iter().enumerate().map(|(index, truncation)| {
-                let groups = file_masks.iter().filter(|(_, mask)| mask >> index & 1 == 1).map(|(group, _)| *group);
-                self.truncate_groups(*truncation, groups.collect(), |route| route.epoch <= map.epoch)
+            let files = truncations.iter().zip(file_groups).map(|(truncation, groups)| {
+                self.truncate_groups(*truncation, groups, |route| route.epoch <= map.epoch)
             });
             remaining_groups.extend(try_join_all(Vec::from_iter(files)).await?.into_iter().flatten());
             if remaining_groups.is_empty() {
@@ -117,13 +119,13 @@ impl StorageClient {
         }
     }
 
-    /// Asks all servers once. Removes the `groups` whose files are then known, and returns those that store any.
+    /// Asks all servers once. Removes the `groups` whose files are then known, and returns those that store each file.
     async fn search_groups(
         &self,
         map: &RoutingMap,
         data_ids: &[DataId],
         groups: &mut Vec<GroupIndex>,
-    ) -> Result<Vec<(GroupIndex, u128)>, DataError> {
+    ) -> Result<Vec<Vec<GroupIndex>>, DataError> {
         let mut searches = BTreeMap::from_iter(groups.drain(..).map(|group| (group, GroupSearch::default())));
         // The map does not name former members, whose copies cover the gaps of new members.
         let calls = FuturesUnordered::from_iter(map.servers.keys().map(|server_id| {
@@ -135,22 +137,23 @@ impl StorageClient {
             sleep(MIN_SEARCH_TIME).await;
             self.shared.routing.wait_until(Duration::ZERO, |new_map| new_map.epoch > map.epoch).await;
         }));
-        let mut file_masks = Vec::new();
+        let mut file_groups = vec![Vec::new(); data_ids.len()];
         while !searches.is_empty()
             && let Some(result) = results.next().await
         {
             for copy in result.or_else(|failure| failure.check_retryable().map(|()| Vec::new()))? {
                 let group = copy.group;
                 if get_route(map, group).is_some_and(|route| route.epoch == copy.configuration_epoch)
-                    && let Some(file_mask) = searches.get_mut(&group).and_then(|search| search.add_copy(copy))
+                    && let Some(file_indexes) = searches.get_mut(&group).and_then(|search| search.add_copy(copy))
                 {
                     searches.remove(&group);
-                    file_masks.extend((file_mask != 0).then_some((group, file_mask)));
+                    let valid_indexes = file_indexes.into_iter().filter(|index| *index < data_ids.len());
+                    valid_indexes.for_each(|index| file_groups[index].push(group));
                 }
             }
         }
         groups.extend(searches.into_keys());
-        Ok(file_masks)
+        Ok(file_groups)
     }
 
     /// Makes `truncation` durable in `groups`, except those whose route fails `is_usable`, which it returns.
@@ -219,7 +222,20 @@ mod tests {
         let build_version = |sequence| Version { epoch: Epoch(1), sequence };
         let build_range = |&(after, until)| VersionRange { after: build_version(after), until: build_version(until) };
         let missing_versions = missing_sequences.iter().map(build_range).collect();
-        StoredFiles { group: GroupIndex(0), configuration_epoch: Epoch(1), missing_versions, file_mask }
+        StoredFiles {
+            group: GroupIndex(0),
+            configuration_epoch: Epoch(1),
+            missing_versions,
+            file_mask,
+            further_masks: Vec::new(),
+        }
+    }
+
+    #[test]
+    fn search_finds_files_beyond_the_first_mask() {
+        let (indexes, mut copy) = (vec![0, 127, 128, 1000, 4095], build_copy(&[], 0));
+        indexes.iter().rev().for_each(|index| copy.insert_file(*index));
+        assert_eq!(GroupSearch::default().add_copy(copy), Some(indexes));
     }
 
     #[test]
@@ -227,11 +243,11 @@ mod tests {
         let mut search = GroupSearch::default();
         let complete_member = build_copy(&[(30, u64::MAX)], 0b001);
         assert_eq!(search.add_copy(complete_member), None);
-        assert_eq!(search.add_copy(build_copy(&[(0, 20)], 0b100)), Some(0b101));
+        assert_eq!(search.add_copy(build_copy(&[(0, 20)], 0b100)), Some(vec![0, 2]));
 
         let mut search = GroupSearch::default();
         assert_eq!(search.add_copy(build_copy(&[(0, 20)], 0)), None);
         assert_eq!(search.add_copy(build_copy(&[(10, u64::MAX)], 0b001)), None);
-        assert_eq!(search.add_copy(build_copy(&[(0, 10), (20, u64::MAX)], 0b010)), Some(0b011));
+        assert_eq!(search.add_copy(build_copy(&[(0, 10), (20, u64::MAX)], 0b010)), Some(vec![0, 1]));
     }
 }

@@ -241,6 +241,14 @@ pub enum Safeguard {
     MemberIncarnation,
     /// A save of a shared file waits until the other clients have updated their external caches.
     SaveAnnouncement,
+    /// A session that blocks others is evicted if its renewals arrive, but none of its requests.
+    StallEviction,
+    /// A metadata leader continues the timeouts of the sessions that were silent under earlier leaders.
+    InheritedSilence,
+    /// A renewal is answered only after the end of its session's recorded silence is committed.
+    SilenceEnd,
+    /// The files for which a request waits are released and trimmed before the other files of evicted sessions.
+    AwaitedFilesFirst,
     /// The calls that drop a kernel's pages omit the pages of held reads.
     HeldReadExclusion,
     /// A truncation is answered during a recall, because the kernel writes no dirty page until then.

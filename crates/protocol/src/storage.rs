@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use epochfs_map::{Layout, RoutingDelta};
 use epochfs_types::{
-    Checksums, DataId, Descriptor, Epoch, Generation, GroupIndex, PayloadRanges, RequestId, ServerId, SessionId,
-    Version, VersionRange,
+    Checksums, DataId, Descriptor, Epoch, FeatureVersion, Generation, GroupIndex, PayloadRanges, RequestId, ServerId,
+    SessionId, Version, VersionRange,
 };
 use serde::{Deserialize, Serialize};
 
@@ -324,13 +324,15 @@ pub struct Truncate {
 pub struct FindStoredFiles {
     /// The sender's map.
     pub fence: Fence,
-    /// At most [`Self::MAX_FILE_COUNT`] files, in ascending order.
+    /// At most [`Self::get_max_file_count`] files, in ascending order.
     pub data_ids: Vec<DataId>,
 }
 
 impl FindStoredFiles {
-    /// Number of bits in [`StoredFiles::file_mask`].
-    pub const MAX_FILE_COUNT: usize = u128::BITS as usize;
+    /// Returns the highest number of `data_ids` that the servers of a cluster at `version` accept.
+    pub fn get_max_file_count(version: FeatureVersion) -> usize {
+        if version >= FeatureVersion::V5 { 32 * MASK_FILE_COUNT } else { MASK_FILE_COUNT }
+    }
 }
 
 /// The result of a [`FindStoredFiles`] for one copy of a group.
@@ -346,6 +348,31 @@ pub struct StoredFiles {
     pub missing_versions: Vec<VersionRange>,
     /// Bit `i` is set if the copy has an extent of `data_ids[i]`, or if the group may have lost one.
     pub file_mask: u128,
+    /// The masks of the following files, up to the last one that has a bit.
+    #[serde(with = "epochfs_types::since_v5")]
+    pub further_masks: Vec<u128>,
+}
+
+const MASK_FILE_COUNT: usize = u128::BITS as usize;
+
+impl StoredFiles {
+    /// Sets the bit of `data_ids[index]`.
+    pub fn insert_file(&mut self, index: usize) {
+        let mask_index = index / MASK_FILE_COUNT;
+        self.further_masks.resize(self.further_masks.len().max(mask_index), 0);
+        let mask = mask_index.checked_sub(1).map_or(&mut self.file_mask, |index| &mut self.further_masks[index]);
+        *mask |= 1 << (index % MASK_FILE_COUNT);
+    }
+
+    /// Returns the indexes in `data_ids` whose bits are set.
+    pub fn iter_files(&self) -> impl Iterator<Item = usize> {
+        let masks = std::iter::once(&self.file_mask).chain(&self.further_masks).enumerate();
+        masks.flat_map(|(mask_index, &mask)| {
+            let remainders = std::iter::successors(Some(mask), |mask| Some(mask & mask.wrapping_sub(1)));
+            let bit_indexes = remainders.take_while(|mask| *mask != 0).map(|mask| mask.trailing_zeros() as usize);
+            bit_indexes.map(move |bit_index| mask_index * MASK_FILE_COUNT + bit_index)
+        })
+    }
 }
 
 /// Returns an offset up to which the groups whose primary is the receiver have no extent of a file, from `offset` on.

@@ -6,7 +6,6 @@ With CONTROL=1, the link stays intact.
 import os
 import time
 
-import pytest
 from harness.cluster import get_mount_path, list_names
 from harness.environment import IS_CONTROL, KIB
 from harness.files import get_outcome, write_file
@@ -17,7 +16,6 @@ SESSION_TIMEOUT_SECONDS = 10
 MAX_PACKET_BYTES = 600
 
 
-@pytest.mark.xfail(reason="known issue; the case can miss its race", strict=False)
 def test_link_that_drops_large_packets_blocks_no_other_mount():
     timeout_option = ["--session-timeout", f"{SESSION_TIMEOUT_SECONDS}s"]
     start_filtered_cluster("--servers", 3, "--groups", 4, "--mounts", 2, *timeout_option)

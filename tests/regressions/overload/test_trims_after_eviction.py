@@ -1,4 +1,4 @@
-"""A mount dies with many saved files open. After its eviction, a read of the newest one waits for the trims of all.
+"""A mount dies with many saved files open. After its eviction, a read of the newest one must not wait for the trims of all.
 
 CONTROL=1 closes the files first.
 """
@@ -9,7 +9,6 @@ import resource
 import signal
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
 from harness.cluster import get_mount_path, list_session_ids, show_epochfs, start_cluster, stop_nodes
 from harness.environment import IS_CONTROL, log_message
 from harness.metrics import sum_metric
@@ -40,7 +39,6 @@ def read_newest_file():
     return len(get_mount_path(0, "newest").read_bytes()), sum_metric("metadata", "epochfs_metadata_truncations")
 
 
-@pytest.mark.xfail(reason="known issue", strict=False)
 def test_awaited_file_is_trimmed_first():
     start_cluster("--servers", 3, "--mounts", 2, "--groups", 4)
     [session_id] = list_session_ids("mount-1")

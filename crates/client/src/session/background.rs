@@ -4,7 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use epochfs_protocol::metadata::{
-    ATTEMPT_TIMEOUT, CloseSession, ConfirmInvalidation, Notification, NotificationCursor, PollSession, ReportSize,
+    ATTEMPT_TIMEOUT, CloseSession, ConfirmInvalidation, MetadataError, Notification, NotificationCursor, PollSession,
+    ReportSize,
 };
 use epochfs_runtime::{get_boot_time, get_wall_time, record_coverage, spawn, spawn_owned};
 use epochfs_transport::TransportError;
@@ -117,7 +118,9 @@ impl Session {
         join_all(self.list_inodes().iter().map(|inode| inode.discard_external_cache())).await;
         if is_refused {
             // Without this confirmation, an operator's eviction waits until the leases have run out.
-            let _ = self.resources.call_metadata(&CloseSession { session_id: self.id, has_unsaved_writes: true }).await;
+            // The connection of the other requests may have stalled.
+            let request = CloseSession { session_id: self.id, has_unsaved_writes: true };
+            while let Ok(Err(MetadataError::Pending)) = service.call_leader(&request, ATTEMPT_TIMEOUT).await {}
         }
     }
 

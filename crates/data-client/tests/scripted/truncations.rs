@@ -19,8 +19,13 @@ async fn answer_search(servers: &mut Servers, server_index: u32, epoch: Epoch, f
     loop {
         let search = receive_next(&mut servers.searches).await;
         if (search.server_index, search.request.message.fence.epoch) == (server_index, epoch) {
-            let copy =
-                StoredFiles { group: GroupIndex(0), configuration_epoch: epoch, missing_versions: vec![], file_mask };
+            let copy = StoredFiles {
+                group: GroupIndex(0),
+                configuration_epoch: epoch,
+                missing_versions: vec![],
+                file_mask,
+                further_masks: vec![],
+            };
             return search.responder.send(&Ok(vec![copy]));
         }
     }

@@ -26,7 +26,7 @@ impl Leader {
     /// Keeps the file from shrinking, which would let an append replace a write whose later sync succeeds.
     async fn commit_end_offset(&self, inode_id: InodeId, session_id: SessionId) -> RequestResult<()> {
         let build_query = |query_id| Notification::QuerySizeAfterLoss { inode_id, query_id };
-        let report = self.request_report(session_id, build_query, self.wait_for_session_end(session_id)).await?;
+        let report = self.request_report(session_id, build_query, self.wait_for_release(inode_id, session_id)).await?;
         if let Some(commit) = report.flatten() {
             let end_offset = EndOffset { contents: commit.contents, writes: summarize_commit(commit) };
             self.propose_small(Change::CommitEndOffset { inode_id, end_offset }).await?;

@@ -221,6 +221,11 @@ impl Invalidations {
         }
     }
 
+    /// Returns the session of each notification that a save waits for.
+    pub fn list_unconfirmed_sessions(&self) -> Vec<SessionId> {
+        self.0.lock().values().flat_map(|file| file.unfinished.iter().map(|(_, session_id)| *session_id)).collect()
+    }
+
     /// Forgets a session that has closed its last handle of the file.
     pub fn remove_session(&self, inode_id: InodeId, session_id: SessionId) {
         let mut files = self.0.lock();
@@ -263,6 +268,7 @@ impl Leader {
         });
         let Some((events, save_index, mut oldest_notifications)) = announcement.await? else { return Ok(()) };
         self.send_invalidations(events);
+        let _wait = self.notifier.topics.mark_awaited(inode_id);
         // The session's own notification can wait for the call that this announcement belongs to.
         let is_awaited =
             |(index, holder_id): &AwaitedNotification| *index <= save_index && *holder_id != Some(session_id);
@@ -282,7 +288,7 @@ impl Leader {
         let AnnounceLateGrowth { session_id, inode_id, growth } = request;
         let watcher_ids = self.query_state(|state| Ok(Vec::from_iter(state.iter_size_watchers(inode_id)))).await?;
         let build_notification = |query_id| Notification::LateGrowth { inode_id, growth, query_id };
-        let notify_watcher = |id| self.request_report(id, build_notification, self.wait_for_session_end(id));
+        let notify_watcher = |id| self.request_report(id, build_notification, self.wait_for_release(inode_id, id));
         try_join_all(watcher_ids.into_iter().filter(|id| *id != session_id).map(notify_watcher)).await.map(drop)
     }
 

@@ -33,7 +33,7 @@ impl Leader {
         let idle_time = self.notifier.get_idle_time(session_id);
         let Some(remaining_time) = idle_time.and_then(|time| RENEWAL_TIMEOUT.checked_sub(time)) else { return Ok(()) };
         let build_notification = |query_id| Notification::FinishUnlock { inode_id, kind, owner, query_id };
-        let report = self.request_report(session_id, build_notification, self.wait_for_session_end(session_id));
+        let report = self.request_report(session_id, build_notification, self.wait_for_release(inode_id, session_id));
         timeout(remaining_time, report).await.unwrap_or(Ok(None)).map(drop)
     }
 }

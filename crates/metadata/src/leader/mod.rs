@@ -13,6 +13,7 @@ mod credit_queue;
 mod data_loss;
 mod deferred_opens;
 mod directory_leases;
+mod ended_sessions;
 mod estimates;
 mod followers;
 mod identity;
@@ -35,9 +36,11 @@ mod reclamation;
 mod repairs;
 mod requests;
 mod server_contacts;
+mod session_timer;
 mod sessions;
 mod shared_queries;
 mod sizes;
+mod timeouts;
 mod timestamps;
 mod topics;
 mod tree_removals;
@@ -190,6 +193,7 @@ impl Leader {
         };
         self.propose_small(Change::Configure { settings, name_hash: NameHash::new(get_random_u64()) }).await?;
         self.raise_stored_version().await?;
+        self.start_timeouts()?;
         self.load_range_holders()?;
         self.inherit_retention_leases()?;
         let _publication = Publication(&self.service);
@@ -206,7 +210,8 @@ impl Leader {
     async fn run_tasks(self: &Arc<Self>) -> RequestResult<()> {
         futures::try_join!(
             repeat_after_refusal("run_timeouts", || self.run_timeouts()),
-            repeat_after_refusal("report_ended_sessions", || self.report_ended_sessions()),
+            repeat_after_refusal("record_silences", || self.record_silences()),
+            repeat_after_refusal("remove_ended_sessions", || self.remove_ended_sessions()),
             repeat_after_refusal("run_repairs", || self.run_repairs()),
             repeat_after_refusal("run_allocations", || self.run_allocations()),
             repeat_after_refusal("resolve_unreported_writes", || self.resolve_unreported_writes()),

@@ -1,18 +1,20 @@
-//! The leader's view of each session: the time of its last renewal, and its undelivered notifications.
+//! The leader's view of each session: its timer, and its undelivered notifications.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use epochfs_protocol::metadata::{
-    DIRECTORY_LEASE_TIME, MAX_LEASE_TIME, MAX_WAIT, MetadataError, Notification, NotificationCursor, TransferRates,
+    DIRECTORY_LEASE_TIME, MAX_WAIT, MetadataError, Notification, NotificationCursor, TransferRates,
 };
 use epochfs_runtime::get_random_u64;
 use epochfs_types::SessionId;
 use parking_lot::Mutex;
+use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use super::invalidations::Invalidations;
 use super::lease_table::LeaseTable;
+use super::session_timer::SessionTimer;
 use super::topics::Topics;
 use crate::state::{Event, SessionPhase, State, Topic};
 
@@ -20,12 +22,8 @@ use crate::state::{Event, SessionPhase, State, Topic};
 const MAX_NOTIFICATION_COUNT: usize = 4096;
 
 struct SessionLink {
-    timeout: Duration,
-    last_renewal_time: Instant,
-    /// The arrival of a request delays the timeout, but does not extend the validity that the client assumes.
-    last_request_time: Instant,
+    timer: SessionTimer,
     rates: Option<TransferRates>,
-    is_renewable: bool,
     /// Unacknowledged notifications. Apart from hints, a handle has at most one of each kind.
     queue: VecDeque<Notification>,
     acknowledged_count: u64,
@@ -33,21 +31,8 @@ struct SessionLink {
 
 impl SessionLink {
     fn new(timeout: Duration) -> Self {
-        Self {
-            timeout,
-            last_renewal_time: Instant::now(),
-            last_request_time: Instant::now(),
-            rates: None,
-            is_renewable: true,
-            queue: VecDeque::new(),
-            acknowledged_count: 0,
-        }
-    }
-
-    /// Requests do not delay an eviction that has been ordered.
-    fn has_timed_out(&self, time: Instant) -> bool {
-        let is_overdue = |start_time| time.duration_since(start_time) > self.timeout;
-        is_overdue(self.last_renewal_time) && (!self.is_renewable || is_overdue(self.last_request_time))
+        let timer = SessionTimer::new(timeout, Duration::ZERO, Instant::now());
+        Self { timer, rates: None, queue: VecDeque::new(), acknowledged_count: 0 }
     }
 }
 
@@ -56,6 +41,10 @@ pub struct Notifier {
     pub topics: Topics,
     pub invalidations: Invalidations,
     pub leader_id: u64,
+    /// Is notified when a renewal waits for the end of a recorded silence.
+    pub silence_ended: Notify,
+    /// The time up to which the timers omit the leader's pauses. It is locked before `links`.
+    check_time: Mutex<Instant>,
     /// No other lock is taken while it is held.
     leases: Mutex<LeaseTable>,
     /// The sessions that can still be renewed.
@@ -75,6 +64,8 @@ impl Notifier {
             topics: Topics::default(),
             invalidations: Invalidations::default(),
             leader_id,
+            silence_ended: Notify::new(),
+            check_time: Mutex::new(Instant::now()),
             leases: Mutex::new(LeaseTable::new(leader_id, Instant::now() + grace_period)),
             links: Mutex::new(links.collect()),
         };
@@ -113,6 +104,9 @@ impl Notifier {
                     links.get_mut(&session_id).filter(|link| !is_hint || link.queue.len() < MAX_NOTIFICATION_COUNT)
                 {
                     link.queue.push_back(notification);
+                    if !is_hint {
+                        link.timer.set_awaited(true, Instant::now());
+                    }
                 }
                 Some(Topic::Notifications(session_id))
             }
@@ -140,28 +134,30 @@ impl Notifier {
         rates: Option<TransferRates>,
     ) -> Result<Duration, MetadataError> {
         let mut links = self.links.lock();
-        let link = links.get_mut(&session_id).filter(|link| link.is_renewable).ok_or(MetadataError::SessionEnded)?;
-        (link.last_renewal_time, link.rates) = (Instant::now(), rates);
+        let link =
+            links.get_mut(&session_id).filter(|link| link.timer.is_renewable).ok_or(MetadataError::SessionEnded)?;
+        link.timer.record_renewal(Instant::now());
+        link.rates = rates;
         if cursor.leader_id == self.leader_id {
             let count = cursor.sequence.saturating_sub(link.acknowledged_count).min(link.queue.len() as u64);
             link.queue.drain(..count as usize);
             link.acknowledged_count += count;
         }
-        Ok(link.timeout)
+        Ok(link.timer.timeout)
     }
 
-    /// Records that a request of the session has arrived, which shows that its client runs.
-    pub fn record_request(&self, session_id: SessionId) {
-        if let Some(link) = self.links.lock().get_mut(&session_id) {
-            link.last_request_time = Instant::now();
-        }
+    /// Calls `update` with the session's timer and the current time, unless the session has ended.
+    pub(super) fn update_timer<T>(
+        &self,
+        session_id: SessionId,
+        update: impl FnOnce(&mut SessionTimer, Instant) -> T,
+    ) -> Option<T> {
+        self.links.lock().get_mut(&session_id).map(|link| update(&mut link.timer, Instant::now()))
     }
 
     /// Lets the session time out with its leases. By then its client no longer trusts its cache, even if it is paused or cut off.
     pub fn refuse_renewals(&self, session_id: SessionId) {
-        if let Some(link) = self.links.lock().get_mut(&session_id) {
-            (link.is_renewable, link.timeout) = (false, link.timeout.min(MAX_LEASE_TIME));
-        }
+        self.update_timer(session_id, |timer, _| timer.refuse_renewals());
     }
 
     /// Returns the first unacknowledged notifications, and the cursor that acknowledges them.
@@ -177,47 +173,49 @@ impl Notifier {
     }
 
     pub fn get_idle_time(&self, session_id: SessionId) -> Option<Duration> {
-        self.links.lock().get(&session_id).map(|link| link.last_renewal_time.elapsed())
+        self.update_timer(session_id, |timer, now| timer.get_idle_time(now))
     }
 
     /// Returns the rates of the session's last renewal, unless the next one is overdue.
     pub fn get_rates(&self, session_id: SessionId) -> Option<TransferRates> {
-        self.links.lock().get(&session_id).filter(|link| link.last_renewal_time.elapsed() < 2 * MAX_WAIT)?.rates
+        self.links.lock().get(&session_id).filter(|link| link.timer.get_idle_time(Instant::now()) < 2 * MAX_WAIT)?.rates
     }
 
-    /// Restarts every timeout.
-    pub fn renew_all_sessions(&self) {
-        self.links.lock().values_mut().for_each(|link| link.last_renewal_time = Instant::now());
+    /// Starts the timeout of each session of `silences` from its silence.
+    pub fn restart_timers(&self, silences: impl Iterator<Item = (SessionId, Duration)>) {
+        *self.check_time.lock() = Instant::now();
+        for (session_id, silence) in silences {
+            self.update_timer(session_id, |timer, now| {
+                let is_awaited = timer.get_stall_time(now).is_some();
+                *timer = SessionTimer::new(timer.timeout, silence, now);
+                timer.set_awaited(is_awaited, now);
+            });
+        }
     }
 
     /// Returns the sessions that had timed out at `time`, and refuses their renewals from now on.
-    pub fn expire_sessions(&self, time: Instant) -> Vec<SessionId> {
-        let mut links = self.links.lock();
-        let expired_links = links.extract_if(.., |_, link| link.has_timed_out(time));
+    ///
+    /// `is_skipped` gets the time since the last call, and returns whether no client could reach the leader during it.
+    pub fn expire_sessions(&self, time: Instant, is_skipped: impl FnOnce(Duration) -> bool) -> Vec<SessionId> {
+        let (mut check_time, mut links) = (self.check_time.lock(), self.links.lock());
+        let gap = time - std::mem::replace(&mut *check_time, time);
+        if is_skipped(gap) {
+            links.values_mut().for_each(|link| link.timer.skip_time(gap, Instant::now()));
+        }
+        let expired_links = links.extract_if(.., |_, link| link.timer.has_timed_out(time));
         expired_links.map(|(session_id, _)| session_id).collect()
     }
-}
 
-#[cfg(test)]
-mod tests {
-    use super::*;
+    /// Returns the result of [`SessionTimer::begin_silence_record`] for each session that has one.
+    pub fn begin_silence_records(&self) -> Vec<(SessionId, Duration)> {
+        let (check_time, mut links) = (self.check_time.lock(), self.links.lock());
+        links.iter_mut().filter_map(|(id, link)| Some((*id, link.timer.begin_silence_record(*check_time)?))).collect()
+    }
 
-    const SECOND: Duration = Duration::from_secs(1);
-
-    #[test]
-    fn requests_delay_only_the_timeout_of_a_renewable_session() {
-        let start_time = Instant::now();
-        for (renewal_seconds, request_seconds, is_renewable, expected_seconds) in
-            [(0, 0, true, 11), (0, 7, true, 18), (7, 0, true, 18), (0, 7, false, 11), (7, 0, false, 18)]
-        {
-            let link = SessionLink {
-                last_renewal_time: start_time + renewal_seconds * SECOND,
-                last_request_time: start_time + request_seconds * SECOND,
-                is_renewable,
-                ..SessionLink::new(10 * SECOND)
-            };
-            let timeout_seconds = (0..30).find(|seconds| link.has_timed_out(start_time + *seconds * SECOND));
-            assert_eq!(timeout_seconds, Some(expected_seconds));
-        }
+    /// Returns the sessions that, at `time`, had been awaited for `min_stall_time` without a request.
+    pub fn list_stalled_sessions(&self, time: Instant, min_stall_time: Duration) -> Vec<SessionId> {
+        let links = self.links.lock();
+        let stalled_links = links.iter().filter(|(_, link)| link.timer.get_stall_time(time) >= Some(min_stall_time));
+        stalled_links.map(|(session_id, _)| *session_id).collect()
     }
 }

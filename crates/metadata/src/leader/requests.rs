@@ -163,6 +163,7 @@ impl Leader {
             Outcome::Demanded(result) => {
                 // Each handover changes the file's topic, so only a granted demand waits on it.
                 let topics = [Topic::Session(session_id), Topic::File(result.attributes.inode_id)];
+                let _wait = self.notifier.topics.mark_awaited(result.attributes.inode_id);
                 let has_left_queue = |state: &State| Ok((!state.is_demand_queued(session_id, &result)?).then_some(()));
                 self.wait_for_state(&topics[..1], has_left_queue).await?;
                 self.wait_for_state(&topics, |state| state.complete_demand(session_id, &result))
@@ -262,6 +263,7 @@ impl Leader {
         self.confirm_leadership().await?;
         // The client repeats the request after each `MAX_WAIT`.
         self.read_state(|state| state.check_queued_lock(inode_id, session_id, lock_request_id))?;
+        let _wait = self.notifier.topics.mark_awaited(inode_id);
         self.wait_for_state(&[Topic::Session(session_id)], |state| {
             state.check_session(session_id)?;
             Ok(Some(state.get_lock_status(inode_id, session_id, lock_request_id))

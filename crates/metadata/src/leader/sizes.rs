@@ -73,6 +73,7 @@ impl Leader {
     }
 
     pub fn report_size(&self, report: ReportSize) -> RequestResult<()> {
+        self.record_probe_answer(report.query_id);
         self.size_queries.awaited_reports.deliver_report(report);
         Ok(())
     }
@@ -138,7 +139,7 @@ impl Leader {
         session_id: SessionId,
         build_notification: impl FnOnce(u64) -> Notification,
     ) -> RequestResult<Option<SizeCommit>> {
-        let topics = [Topic::Session(session_id)];
+        let (topics, _wait) = ([Topic::Session(session_id)], self.notifier.topics.mark_awaited(inode_id));
         let lease_end =
             self.wait_for_state(&topics, |state| Ok((!state.is_range_holder(inode_id, session_id)).then_some(())));
         Ok(self.request_report(session_id, build_notification, lease_end).await?.flatten())
@@ -158,11 +159,6 @@ impl Leader {
             result = cancellation => result.map(|()| None),
             report = self.size_queries.awaited_reports.await_report(session_id, send_query) => Ok(Some(report)),
         }
-    }
-
-    pub(super) async fn wait_for_session_end(&self, session_id: SessionId) -> RequestResult<()> {
-        let topics = [Topic::Session(session_id)];
-        self.wait_for_state(&topics, |state| Ok(state.get_session_phase(session_id).is_none().then_some(()))).await
     }
 
     async fn wait_for_source_change(&self, inode_id: InodeId, source: SizeSource) -> RequestResult<()> {

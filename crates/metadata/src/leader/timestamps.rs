@@ -57,7 +57,8 @@ impl Leader {
     ) -> RequestResult<Option<Timestamp>> {
         let build_notification =
             |query_id| Notification::ExchangeTimestamps { inode_id, handle_id, minimum_timestamp, query_id };
-        let report = self.request_report(session_id, build_notification, self.wait_for_session_end(session_id)).await?;
+        let report =
+            self.request_report(session_id, build_notification, self.wait_for_release(inode_id, session_id)).await?;
         Ok(report.flatten().map(|commit| commit.modification_time))
     }
 }

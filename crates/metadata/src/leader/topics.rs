@@ -1,5 +1,6 @@
 //! Wakes the tasks that wait for a change of the state.
 
+use epochfs_protocol::metadata::InodeId;
 use futures::future::select_all;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -47,6 +48,20 @@ impl Topics {
             let receivers = subscriptions.iter_mut().flat_map(|subscription| &mut subscription.receiver);
             drop(select_all(receivers.map(|receiver| Box::pin(receiver.changed()))).await);
         }
+    }
+
+    /// Counts `inode_id` as awaited until the result is dropped, for a task that does not wait on [`Topic::File`].
+    pub fn mark_awaited(&self, inode_id: InodeId) -> impl Drop {
+        self.subscribe(Topic::Release(inode_id))
+    }
+
+    /// Returns the files for which a task is waiting, in ascending order.
+    pub fn list_awaited_files(&self) -> Vec<InodeId> {
+        let get_file = |topic: &Topic| if let Topic::File(id) | Topic::Release(id) = *topic { Some(id) } else { None };
+        let mut inode_ids = Vec::from_iter(self.0.lock().keys().filter_map(get_file));
+        inode_ids.sort_unstable();
+        inode_ids.dedup();
+        inode_ids
     }
 
     fn subscribe(&self, topic: Topic) -> Subscription<'_> {

@@ -118,6 +118,15 @@ pub enum Change {
         estimate: super::Estimate,
         stored_bytes: u64,
     },
+    /// For how long the leaders have heard nothing from each session. It needs feature version 5.
+    RecordSilences(Vec<(SessionId, Duration)>),
+    /// Does the work of `RemoveSessions` for some files of an ended session. It needs feature version 5.
+    ReleaseFiles {
+        session_id: SessionId,
+        /// The storage servers refuse an evicted session from this epoch on.
+        epoch: Epoch,
+        inode_ids: Vec<InodeId>,
+    },
 }
 
 /// The leader's options that affect the results of changes.
@@ -154,6 +163,8 @@ pub enum Applied {
 pub enum Topic {
     /// The file's leases or its pending repair changed.
     File(InodeId),
+    /// Is never published. A subscription shows that a task waits for the file's holders or repairs on another topic.
+    Release(InodeId),
     /// The directory's recalled read leases were returned.
     Directory(InodeId),
     /// A queued lock of the session was granted or removed, it lost a `Range` lease, or its phase changed.

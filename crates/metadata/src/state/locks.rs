@@ -268,6 +268,11 @@ impl State {
         })
     }
 
+    /// Returns the sessions that hold a lock on a file that has a queued request.
+    pub fn list_awaited_lock_holders(&self) -> BTreeSet<SessionId> {
+        self.files_with_queued_locks.iter().flat_map(|id| &self.open_files[id].index.lock_holder_ids).copied().collect()
+    }
+
     /// Grants, in ticket order, every queued request that conflicts with no lock.
     pub(super) fn grant_queued_locks(&mut self, inode_id: InodeId) {
         // A granted request can downgrade its owner's lock, and so unblock an earlier request.

@@ -72,7 +72,7 @@ pub use repairs::Repair;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use sessions::Session;
-pub use sessions::SessionPhase;
+pub use sessions::{MAX_RELEASED_FILE_COUNT, SessionPhase};
 pub use size::{SavedSize, SizeReport, SizeSource};
 pub use unreported_writes::{StoredRanges, UnreportedWrites};
 
@@ -283,6 +283,10 @@ impl State {
             Change::CloseSession(request) => self.close_session(&request)?,
             Change::StartEviction(session_id) => self.end_session(session_id, SessionPhase::Evicting),
             Change::RemoveSessions { session_ids, epoch } => self.remove_sessions(&session_ids, epoch)?,
+            Change::RecordSilences(silences) => self.record_silences(&silences),
+            Change::ReleaseFiles { session_id, epoch, inode_ids } => {
+                self.release_ended_files(session_id, epoch, &inode_ids)?
+            }
             Change::RestorePart(part) => self.restore_part(*part)?,
             Change::StartRestore { part, last_ended_session_id } => {
                 self.restore_first_part(*part, last_ended_session_id)?

@@ -4,7 +4,7 @@ use epochfs_protocol::metadata::{
     Attributes, EntryName, FileType, InodeId, MAX_LINK_COUNT, MetadataError, NewNode, NewPermissions, Permissions,
     RESERVED_ID_COUNT, User,
 };
-use epochfs_types::DataId;
+use epochfs_types::{DataId, FeatureVersion};
 
 use super::acls::inherit_acls;
 use super::directory::Bucket;
@@ -192,6 +192,11 @@ impl State {
             self.follow_remaining_names(inode_id, &mut inode)?;
             inode.is_uncharged = self.should_uncharge_inode(inode_id, &inode);
             self.put_inode(inode_id, &inode);
+            // Contents that are deleted need no repair.
+            let is_open = inode.link_count == 0 && self.open_files.contains_key(&inode_id);
+            if is_open && self.get_feature_version() >= FeatureVersion::V5 {
+                self.release_unused_file(inode_id)?;
+            }
         } else {
             self.delete_inode(inode_id, &inode)?;
         }

@@ -152,9 +152,18 @@ impl State {
 
     /// Returns the file, the contents and the size of each [`Repair::TruncateStoredGroups`].
     pub fn list_batched_truncations(&self) -> impl Iterator<Item = (InodeId, Contents, u64)> {
-        self.files_to_repair.batched_files.iter().filter_map(|&inode_id| {
-            self.get_status(inode_id).truncation.map(|truncation| (inode_id, truncation.contents, truncation.size))
-        })
+        self.files_to_repair.batched_files.iter().filter_map(|&inode_id| self.find_batched_truncation(inode_id))
+    }
+
+    /// Returns the item of [`Self::list_batched_truncations`] for `inode_id`.
+    pub fn find_batched_truncation(&self, inode_id: InodeId) -> Option<(InodeId, Contents, u64)> {
+        let truncation = self.get_status(inode_id).truncation.filter(|truncation| truncation.skips_empty_groups)?;
+        Some((inode_id, truncation.contents, truncation.size))
+    }
+
+    /// Returns whether [`Self::list_files_to_repair`] has `inode_id`.
+    pub fn needs_single_repair(&self, inode_id: InodeId) -> bool {
+        self.files_to_repair.other_files.contains(&inode_id)
     }
 
     /// Returns the next repair of `inode_id`.

@@ -6,7 +6,7 @@ use std::time::Duration;
 use epochfs_protocol::map::EndSessions;
 use epochfs_protocol::metadata::{ClientStatus, CloseSession, InodeId, MetadataError, OpenSession};
 use epochfs_raft::StateError;
-use epochfs_types::{Epoch, SessionId};
+use epochfs_types::{Epoch, FeatureVersion, SessionId};
 use serde::{Deserialize, Serialize};
 
 use super::keys::{RowKind, get_session_key};
@@ -14,13 +14,16 @@ use super::{Event, State, StateResult, Topic};
 
 const MAX_SESSION_COUNT: usize = 100_000;
 
-/// Upper limit of the sessions that one change removes, which bounds its duration.
-const MAX_REMOVED_SESSION_COUNT: usize = 1024;
+/// Upper limit of the closed, and of the evicted sessions in one report to the map service.
+const MAX_REPORTED_SESSION_COUNT: usize = 1024;
+
+/// Upper limit of the files that one change releases from feature version 5 on, which bounds its duration.
+pub const MAX_RELEASED_FILE_COUNT: usize = 1024;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum SessionPhase {
     Active,
-    /// Has released everything, and remains until the map service has recorded its end.
+    /// Has saved everything, and remains until the map service has recorded its end.
     Closed,
     /// Keeps its handles and locks until the storage servers refuse it.
     Evicting,
@@ -32,6 +35,9 @@ pub struct Session {
     client_name: String,
     timeout: Duration,
     phase: SessionPhase,
+    /// The time with a reachable leader since its last renewal, or less. Zero while it renews.
+    #[serde(with = "epochfs_types::since_v5")]
+    silence: Duration,
     #[serde(skip)]
     pub open_files: BTreeSet<InodeId>,
 }
@@ -81,12 +87,29 @@ impl State {
             .map(|(session_id, session)| (*session_id, session.timeout))
     }
 
-    /// Returns the next report for the map service, if there are ended sessions.
-    pub fn get_ended_sessions(&self) -> Option<EndSessions> {
+    pub fn get_silence(&self, session_id: SessionId) -> Duration {
+        self.sessions.get(&session_id).map_or(Duration::ZERO, |session| session.silence)
+    }
+
+    pub fn iter_open_files(&self, session_id: SessionId) -> impl Iterator<Item = InodeId> {
+        self.sessions.get(&session_id).into_iter().flat_map(|session| &session.open_files).copied()
+    }
+
+    pub fn count_open_files(&self, session_id: SessionId) -> usize {
+        self.sessions.get(&session_id).map_or(0, |session| session.open_files.len())
+    }
+
+    pub fn has_open_file(&self, session_id: SessionId, inode_id: InodeId) -> bool {
+        self.get_holder(inode_id, session_id).is_ok()
+    }
+
+    /// Returns the next report for the map service, if any ended session fails `is_reported`.
+    pub fn get_ended_sessions(&self, is_reported: impl Fn(SessionId) -> bool) -> Option<EndSessions> {
         let list_batch = |phase| {
             self.list_sessions(phase)
                 .map(|(session_id, _)| session_id)
-                .take(MAX_REMOVED_SESSION_COUNT)
+                .filter(|session_id| !is_reported(*session_id))
+                .take(MAX_REPORTED_SESSION_COUNT)
                 .collect::<Vec<_>>()
         };
         let (closed, evicted) = (list_batch(SessionPhase::Closed), list_batch(SessionPhase::Evicting));
@@ -125,7 +148,8 @@ impl State {
         self.header.last_session_id += 1;
         let session_id = SessionId(self.header.last_session_id);
         let OpenSession { nonce, client_name } = request;
-        let session = Session { nonce, client_name, timeout, phase: SessionPhase::Active, open_files: BTreeSet::new() };
+        let (silence, open_files) = Default::default();
+        let session = Session { nonce, client_name, timeout, phase: SessionPhase::Active, silence, open_files };
         self.rows.put(get_session_key(session_id), &session);
         self.insert_session(session_id, session);
         self.events.push(Event::SessionOpened(session_id, timeout));
@@ -137,9 +161,23 @@ impl State {
             self.end_session(request.session_id, SessionPhase::Evicting);
         } else if self.check_session(request.session_id).is_ok() {
             self.end_session(request.session_id, SessionPhase::Closed);
-            self.release_files(request.session_id, None)?;
+            let is_bounded = self.get_feature_version() >= FeatureVersion::V5;
+            self.release_session(
+                request.session_id,
+                None,
+                if is_bounded { MAX_RELEASED_FILE_COUNT } else { usize::MAX },
+            )?;
         }
         Ok(())
+    }
+
+    pub(super) fn record_silences(&mut self, silences: &[(SessionId, Duration)]) {
+        for &(session_id, silence) in silences {
+            if let Some(session) = self.sessions.get_mut(&session_id) {
+                session.silence = silence;
+                self.rows.put(get_session_key(session_id), session);
+            }
+        }
     }
 
     /// Moves an active session to `phase`.
@@ -156,10 +194,12 @@ impl State {
 
     pub(super) fn remove_sessions(&mut self, session_ids: &[SessionId], epoch: Epoch) -> StateResult<()> {
         for &session_id in session_ids {
-            if self.get_session_phase(session_id) == Some(SessionPhase::Evicting) {
-                self.header.eviction_epoch = self.header.eviction_epoch.max(epoch);
-                self.header.minimum_epoch = self.header.minimum_epoch.max(epoch);
-                self.release_files(session_id, Some(epoch))?;
+            match self.get_session_phase(session_id) {
+                Some(SessionPhase::Evicting) => self.release_session(session_id, Some(epoch), usize::MAX)?,
+                Some(SessionPhase::Closed) if self.count_open_files(session_id) > 0 => {
+                    self.release_session(session_id, None, usize::MAX)?
+                }
+                _ => {}
             }
             let Some(session) = self.sessions.remove(&session_id) else { continue };
             self.sessions_by_nonce.remove(&session.nonce);
@@ -172,12 +212,55 @@ impl State {
         Ok(())
     }
 
-    fn release_files(&mut self, session_id: SessionId, eviction_epoch: Option<Epoch>) -> StateResult<()> {
+    pub(super) fn release_ended_files(
+        &mut self,
+        session_id: SessionId,
+        epoch: Epoch,
+        inode_ids: &[InodeId],
+    ) -> StateResult<()> {
+        let eviction_epoch = match self.get_session_phase(session_id) {
+            Some(SessionPhase::Evicting) => Some(epoch),
+            Some(SessionPhase::Closed) => None,
+            Some(SessionPhase::Active) | None => return Ok(()),
+        };
+        self.release_files(session_id, eviction_epoch, inode_ids)?;
+        self.emit_change(Topic::Session(session_id));
+        Ok(())
+    }
+
+    /// Releases all leases and credits of an ended session, and up to `max_file_count` of its files.
+    fn release_session(
+        &mut self,
+        session_id: SessionId,
+        eviction_epoch: Option<Epoch>,
+        max_file_count: usize,
+    ) -> StateResult<()> {
         self.release_removal_leases(session_id);
+        // Until now, they have covered the unsaved writes of the files that were not released yet.
         self.release_credits(session_id);
+        self.release_files(
+            session_id,
+            eviction_epoch,
+            &Vec::from_iter(self.iter_open_files(session_id).take(max_file_count)),
+        )
+    }
+
+    /// Releases the retention leases of an ended session, and those of `inode_ids` that it still has open.
+    fn release_files(
+        &mut self,
+        session_id: SessionId,
+        eviction_epoch: Option<Epoch>,
+        inode_ids: &[InodeId],
+    ) -> StateResult<()> {
+        if let Some(epoch) = eviction_epoch {
+            self.raise_eviction_epoch(epoch);
+        }
         self.record_unreported_opens(session_id)?;
         self.release_retention_leases(session_id)?;
-        for inode_id in self.sessions[&session_id].open_files.clone() {
+        for &inode_id in inode_ids {
+            if !self.has_open_file(session_id, inode_id) {
+                continue;
+            }
             if let Some(epoch) = eviction_epoch {
                 self.mark_interrupted_writer(inode_id, session_id)?;
                 self.schedule_eviction_repairs(inode_id, session_id, epoch)?;

@@ -102,6 +102,10 @@ impl State {
     pub fn get_size_source(&self, inode_id: InodeId, session_id: Option<SessionId>) -> SizeSource {
         let Some(file) = self.open_files.get(&inode_id) else { return SizeSource::Committed };
         match file.summary.exclusive_session_id {
+            // A truncation ends with the committed size, and every later open waits for it.
+            _ if file.holders.is_empty() && !file.status.needs_trim && file.status.size_recovery.is_none() => {
+                SizeSource::Committed
+            }
             _ if file.status.needs_repair() => SizeSource::Repair,
             Some(holder_id) if Some(holder_id) != session_id => SizeSource::Holder(holder_id),
             None if file.summary.has_range_lease => SizeSource::Claims,

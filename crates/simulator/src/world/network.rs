@@ -156,6 +156,13 @@ impl Network {
         connections.map(|(&connection_id, _)| connection_id).collect()
     }
 
+    /// Returns those of [`Self::list_connections`] that lead to the machine `server`.
+    pub fn list_connections_to(&self, caller: &str, server: &str) -> Vec<u64> {
+        let (mut connection_ids, state) = (self.list_connections(caller), self.0.lock());
+        connection_ids.retain(|connection_id| *state.connections[connection_id][1].machine == *server);
+        connection_ids
+    }
+
     /// Delays the requests, or else the replies, that are sent during the next `duration` until its end.
     pub fn stall_connection(&self, connection_id: u64, affects_requests: bool, duration: Duration) {
         if let Some(connection) = self.0.lock().connections.get_mut(&connection_id) {

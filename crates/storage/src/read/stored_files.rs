@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use epochfs_protocol::storage::{FindStoredFiles, Refusal, StoredFiles};
-use epochfs_types::{DataId, GroupIndex, Version, VersionRange};
+use epochfs_types::{DataId, FeatureVersion, GroupIndex, Version, VersionRange};
 
 use crate::node::Node;
 
@@ -15,7 +15,7 @@ impl Node {
         self: Arc<Self>,
         FindStoredFiles { fence, data_ids }: FindStoredFiles,
     ) -> Result<Vec<StoredFiles>, Refusal> {
-        let max_count = FindStoredFiles::MAX_FILE_COUNT;
+        let max_count = FindStoredFiles::get_max_file_count(FeatureVersion::LATEST);
         if data_ids.len() > max_count || !data_ids.is_sorted_by(|first, second| first < second) {
             let text = format!("expected at most {max_count} ascending data_ids; got {} data_ids", data_ids.len());
             return Err(Refusal::Invalid(text));
@@ -37,11 +37,14 @@ impl Node {
         let is_primary = locked.get_primary_configuration().is_some();
         let later_versions =
             (!is_primary).then(|| VersionRange { after: locked.get_coverage_end(), until: Version::MAX });
-        StoredFiles {
+        let mut copy = StoredFiles {
             group,
             configuration_epoch: locked.get_phase().epoch,
             missing_versions: locked.get_gaps().iter().chain(later_versions).collect(),
-            file_mask: indexes.fold(0, |mask, index| mask | 1 << index),
-        }
+            file_mask: 0,
+            further_masks: Vec::new(),
+        };
+        indexes.for_each(|index| copy.insert_file(index));
+        copy
     }
 }

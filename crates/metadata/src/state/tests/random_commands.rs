@@ -358,8 +358,16 @@ impl Generator {
                 true => Change::StartEviction(session_id),
                 false => Change::CloseSession(CloseSession { session_id, has_unsaved_writes: false }),
             },
+            1 if state.get_feature_version() >= FeatureVersion::V5 && self.draw_flag() => {
+                let Some(ended) = state.get_ended_sessions(|_| false) else {
+                    return Some(Change::RecordSilences(vec![(session_id, Duration::from_secs(self.draw_below(3)))]));
+                };
+                let session_id = self.choose_item(&[ended.closed, ended.evicted].concat())?;
+                let inode_ids = state.iter_open_files(session_id).filter(|_| self.draw_flag()).collect();
+                Change::ReleaseFiles { session_id, epoch: Epoch(9), inode_ids }
+            }
             0 | 1 => {
-                let ended = state.get_ended_sessions()?;
+                let ended = state.get_ended_sessions(|_| false)?;
                 Change::RemoveSessions { session_ids: [ended.closed, ended.evicted].concat(), epoch: Epoch(9) }
             }
             2..5 => {
