@@ -123,3 +123,66 @@ fn plan_releases(state: &State, sessions: &FencedSessions, awaited_ids: &[InodeI
     }
     changes
 }
+
+#[cfg(test)]
+mod tests {
+    use epochfs_protocol::metadata::{
+        Access, CloseSession, EntryName, Mutate, OpenSession, Operation, Outcome, Permissions, Timestamp,
+    };
+    use epochfs_types::RequestId;
+
+    use super::*;
+    use crate::state::{Applied, Command, NameHash, Settings};
+
+    const FILE_COUNT: usize = 3 * MAX_RELEASED_FILE_COUNT;
+
+    fn apply_change(state: &mut State, change: Change) -> Applied {
+        let command = Command { time: Timestamp(1), elapsed_time: Duration::ZERO, changes: vec![change] };
+        state.apply_command(command).unwrap().remove(0).unwrap()
+    }
+
+    /// Returns a state with one session, and the files that it has open.
+    fn open_files() -> (State, SessionId, Vec<InodeId>) {
+        let mut state = State::default();
+        let settings = Settings { stripe_size_bytes: 1 << 20, max_inode_count: 1 << 20, max_deletion_count: 64 };
+        apply_change(&mut state, Change::Configure { settings, name_hash: NameHash::new(1) });
+        apply_change(&mut state, Change::RaiseFeatureVersion(FeatureVersion::V5));
+        let request = OpenSession { nonce: 1, client_name: "test".to_owned() };
+        let Applied::Session(session_id) =
+            apply_change(&mut state, Change::OpenSession { request, timeout: Duration::MAX })
+        else {
+            panic!("expected a session")
+        };
+        let inode_ids = Vec::from_iter((1..=FILE_COUNT as u64).map(|index| {
+            let entry = EntryName { parent_id: InodeId::ROOT, name: index.to_string().as_str().into() };
+            let create = Some(Permissions { mode: 0o644, user_id: 0, group_id: 0 }.into());
+            let operation = Operation::OpenEntry { entry, create, is_exclusive: true, access: Access::Write };
+            let request = Mutate { session_id, slot: 0, request_id: RequestId(index), operation };
+            match apply_change(&mut state, Change::Mutate { request, end_offset: None }) {
+                Applied::Complete(Outcome::Opened(opened)) => opened.attributes.inode_id,
+                applied => panic!("expected a handle, got {applied:?}"),
+            }
+        }));
+        (state, session_id, inode_ids)
+    }
+
+    #[test]
+    fn each_step_releases_a_bounded_number_of_files_and_first_the_awaited_ones() {
+        for has_unsaved_writes in [false, true] {
+            let (mut state, session_id, inode_ids) = open_files();
+            let (sessions, awaited_id) = (FencedSessions::from([(session_id, Epoch(9))]), inode_ids[FILE_COUNT - 1]);
+            apply_change(&mut state, Change::CloseSession(CloseSession { session_id, has_unsaved_writes }));
+            assert!(state.count_open_files(session_id) >= FILE_COUNT - MAX_RELEASED_FILE_COUNT);
+            while state.get_session_phase(session_id).is_some() {
+                let file_count = state.count_open_files(session_id);
+                for change in plan_releases(&state, &sessions, &[awaited_id]) {
+                    apply_change(&mut state, change);
+                }
+                assert!(file_count - state.count_open_files(session_id) <= MAX_RELEASED_FILE_COUNT);
+                assert_eq!(state.count_file_holders(awaited_id), 0);
+                assert_eq!(state.get_eviction_epoch(), Epoch(if has_unsaved_writes { 9 } else { 0 }));
+            }
+            assert!(inode_ids.iter().all(|inode_id| state.count_file_holders(*inode_id) == 0));
+        }
+    }
+}

@@ -168,3 +168,22 @@ fn repeated_release_leaves_later_handles_open() {
     fixture.apply(Change::StartEviction(session_id)).unwrap();
     assert_eq!(fixture.apply(release), Err(MetadataError::SessionEnded));
 }
+
+#[test]
+fn file_without_a_holder_has_its_size_and_is_deleted_before_its_trim() {
+    let mut fixture = Fixture::new();
+    fixture.apply(Change::RaiseFeatureVersion(FeatureVersion::V5)).unwrap();
+    let writer = fixture.open_in_new_session("file", Access::Write);
+    let (inode_id, commit) = (writer.inode_id, fixture.build_commit(writer, 10));
+    fixture.mutate(writer.session_id, Operation::Commit { inode_id, commit }).unwrap();
+    fixture.evict_session(writer.session_id, Epoch(9));
+    assert!(fixture.state.is_size_committed(inode_id, None));
+
+    let reader = fixture.open_in_new_session("file", Access::Read);
+    assert_eq!((fixture.complete_open(reader), fixture.state.is_size_committed(inode_id, None)), (None, false));
+    fixture.close_file(reader, None);
+    assert_eq!(fixture.state.list_batched_truncations().count(), 1);
+    fixture.mutate(reader.session_id, Operation::Unlink(build_entry(InodeId::ROOT, "file"), None)).unwrap();
+    assert_eq!(fixture.state.list_batched_truncations().count(), 0);
+    assert_eq!(fixture.state.get_deletions(Some(1)).unwrap().deleted.data_ids, [commit.contents.layout.data_id]);
+}
