@@ -1,13 +1,19 @@
-# After a large job dies, its files stay blocked for minutes (open)
+# After a large job died, its files stayed blocked for minutes
 
 **Found by** a model tester.
 
 **Symptom.** Eight mounts died with 768,000 saved files open. Their eviction stopped the metadata service for 17 s. The trims then ran at 800 per
 second, so `stat`, `rm` and `open` of the last files would have waited for 16 minutes. The health was `ok`.
 
-**Cause.** The leader trims one batch of 128 files at a time, in inode order, whoever waits. One apply releases all files of up to 1,024 sessions.
+**Cause.** One apply released all files of up to 1,024 sessions. The leader trimmed one batch of 128 files at a time, in inode order, whoever waited.
+Each batch asked every server about all of its groups.
 
-**State.** No fix was attempted; see [the plan](../design/overload.md).
+**Fix.** One commit releases at most 1,024 files, and awaited files go first in both steps. `stat` and a removal need no trim, and one search covers
+4,096 files. A session that closed cleanly with many open files had the same long apply, and has the same bound.
+[The design](../design/dead-clients.md#releases-and-trims) has the measurements.
 
-**Test.** `tests/regressions/overload/test_trims_after_eviction.py`, an expected failure. It counts the trims before one awaited file's, among 2,049.
-No test shows the long apply.
+**Tests.** `tests/regressions/overload/test_trims_after_eviction.py`; the scenario `eviction_with_many_files`, which fails without `AwaitedFilesFirst`; the unit tests
+`each_step_releases_a_bounded_number_of_files_and_first_the_awaited_ones` and `file_without_a_holder_has_its_size_and_is_deleted_before_its_trim`.
+
+**Cost.** A trim that nobody waits for can start 10 s later, and its file's unsaved bytes occupy space until then. An evicted session's quota credits end
+with its last file. All but the order of the trims needs feature version 5.

@@ -19,7 +19,7 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 const OVERDUE_REPORT_TIME: Duration = Duration::from_secs(10);
 /// Time for which the leader must have had no path to a server before it probes the others.
 const ISOLATION_TIMEOUT: Duration = Duration::from_secs(5);
-/// The other members may be isolated too, and each new leader restarts the session timeouts.
+/// The other members may be isolated too, and each change of the leader delays all requests.
 const MIN_TRANSFER_INTERVAL: Duration = Duration::from_secs(120);
 
 struct LinkReport {
