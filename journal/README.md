@@ -149,6 +149,7 @@ describes the present, and [known issues](../docs/users/known-issues.md) lists t
 - [`disk add` made a filled pool full (open before `upgrade finish`)](bugs/added-capacity-raises-the-reserve.md)
 - [A server forgot its added disks, and formatted itself](bugs/added-disks-forgotten.md)
 - [Writes into allocated or stored bytes got `EDQUOT`](bugs/allocated-writes-at-quota.md)
+- [An `RWF_APPEND` landed at the former end after another mount's truncation](bugs/append-after-delayed-write.md)
 - [A leaked authority could not be replaced](bugs/authority-cannot-be-replaced.md)
 - [One blocked write kept `SIGTERM` from saving any file](bugs/blocked-write-prevents-saves-at-sigterm.md)
 - [A server's capacity ignored added disks](bugs/capacity-ignores-added-disks.md)
@@ -174,7 +175,7 @@ describes the present, and [known issues](../docs/users/known-issues.md) lists t
 - [An eviction released the allocation of an empty file](bugs/eviction-releases-allocation.md)
 - [A running former member made all mounts hang](bugs/former-member-cancels-long-poll.md)
 - [A former member made processes forget the current ones](bugs/former-member-hides-current-ones.md)
-- [A growing `fallocate` still rarely deadlocks with a held read (open)](bugs/growing-fallocate-still-deadlocks.md)
+- [A growing `fallocate` or truncation cleared valid pages, and could deadlock](bugs/growth-clears-pages.md)
 - [A library truncation that grew a file raced with another client's append](bugs/growth-under-returned-range-lease.md)
 - [The failure of an idle server's only disk was not detected](bugs/idle-only-disk-fails-unnoticed.md)
 - [A checkpoint that root had made immutable was removed](bugs/immutable-checkpoint-removed.md)
@@ -194,12 +195,13 @@ describes the present, and [known issues](../docs/users/known-issues.md) lists t
 - [`locate --damaged` listed intact files as lost](bugs/outdated-corruption-report.md)
 - [Overwrites of coded data got `ENOSPC` although they fitted](bugs/overwrites-get-enospc.md)
 - [An overwrite at a limit waited for the measurements of all quotas](bugs/overwrites-wait-for-measurements.md)
-- [At a quota's limit, calls on a partly stored page get `EDQUOT` (open)](bugs/partial-pages-at-quota.md)
+- [At a quota's limit, calls on a partly stored page got `EDQUOT`](bugs/partial-pages-at-quota.md)
 - [`SIGKILL` and `pthread_cancel` did not end a preloaded `pwrite`](bugs/preloaded-write-ignores-signals.md)
 - [A purge removed files whose reads had changed no access time](bugs/purge-misses-reads.md)
 - [A purge trusted wall clocks](bugs/purge-trusts-wall-clocks.md)
 - [Puts that wait for two minutes become three copies (open)](bugs/put-queue-collapses.md)
 - [A scripted move of all members disconnected running processes](bugs/quick-move-disconnects-processes.md)
+- [A read returned the first part of a write within one block](bugs/read-cuts-extending-write.md)
 - [Read errors at a start made members erase their journals](bugs/read-errors-erase-journals.md)
 - [Reads that wait for over 60 s are repeated (open)](bugs/read-queue-collapses.md)
 - [Reading a checkpoint made its duration almost 0](bugs/read-resets-checkpoint-duration.md)
@@ -236,6 +238,8 @@ describes the present, and [known issues](../docs/users/known-issues.md) lists t
 - [A short write prevents `mount --replace` while its descriptor stays open (open)](bugs/short-write-prevents-replacement.md)
 - [`SIGTERM` of a detached mount removed the newer mount at its path](bugs/sigterm-detaches-newer-mount.md)
 - [A mount that got `SIGTERM` discarded writes that had returned](bugs/sigterm-discards-returned-writes.md)
+- [After `SIGTERM` of a mount, a partial checkpoint was committed](bugs/sigterm-leaves-partial-checkpoint.md)
+- [`SIGTERM` saved nothing while a mapped file waited for a paused mount](bugs/sigterm-waits-for-mapped-file.md)
 - [Two snapshots of a clean shutdown lost changes while two members were missing](bugs/snapshots-beside-two-missing-members.md)
 - [Overwritten and truncated bytes of a sparse file consumed quota](bugs/sparse-overwrites-consume-quota.md)
 - [Approvals counted hung servers that the detector did not exclude](bugs/stalled-servers-without-substitutes.md)

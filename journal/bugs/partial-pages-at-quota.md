@@ -1,12 +1,12 @@
-# At a quota's limit, calls on a partly stored page get `EDQUOT` (open)
+# At a quota's limit, calls on a partly stored page got `EDQUOT`
 
 **Found by** a model tester. Both cases need a sparse file whose stored or allocated bytes end inside a page.
 
-| Call | Symptom | Cause, from the code | Fix, not tried |
+| Call | Symptom | Cause | Fix |
 |---|---|---|---|
-| A store into a written header of 100 bytes, or into an unaligned range of `FALLOC_FL_ZERO_RANGE` | `msync` gets `EDQUOT`, and the store is lost. Release 0.4.0 does the same | The kernel writes the whole page, and the client asks for credit for the hole in it. The mount does not round a zeroed range | After a refusal of a page write, omit the holes whose bytes are still zero |
-| `fallocate` of those stored bytes | `EDQUOT`. This is a regression of [the rounding to pages](allocated-writes-at-quota.md) | The rest of the page does not fit | After a refusal, repeat with the exact range |
+| A store into a written header of 100 bytes, or into an unaligned range of `FALLOC_FL_ZERO_RANGE` | `msync` got `EDQUOT`, and the store was lost | The kernel writes the whole page, and the client asked for credit for the hole in it | After a refusal, the client compares the pages with the file, and writes only the changed span of each stored range and hole |
+| `fallocate` of those stored bytes | `EDQUOT`, a regression of [the rounding to pages](allocated-writes-at-quota.md) | The rest of the page did not fit | After a refusal, it is repeated with the exact range |
 
-The second fix needs the first. Without it, `fallocate` would succeed, and stores into its range would be lost.
+**Tests.** `commands/test_stored_bytes_at_limit.py`.
 
-**Tests.** `commands/test_stored_bytes_at_limit.py`, as expected failures.
+**Cost.** At the limit, such a store takes a read and a further probe. Stores into two allocated ranges of one write, with a hole between them, are still refused.

@@ -97,5 +97,5 @@ another mount's unsaved write would fail with `EINTR` or fill a hole, where it n
 
 The design assumed that only a hole punch touches pages after its reply. A recorded load hung within seconds on Linux 7.3: a
 growing `fallocate` waited for the page at the kernel's former size. That page's read was held for a lower size, which the kernel
-ignores until the `fallocate` has ended. The model kernel lacks this behaviour, so no seed found it. A growth now counts as a
-punch from the former size on.
+ignores until the `fallocate` has ended. The model kernel lacks this behaviour, so no seed found it. Counting a growth as a
+punch from the former size on was not enough; [the size now rises before the reply](../bugs/growth-clears-pages.md).

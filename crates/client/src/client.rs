@@ -7,11 +7,13 @@ use epochfs_protocol::metadata::InodeId;
 use epochfs_runtime::record_coverage;
 use epochfs_transport::Endpoint;
 use epochfs_types::Epoch;
+use futures::future::try_join_all;
 use parking_lot::Mutex;
 
+use crate::inode::Inode;
 use crate::resources::Resources;
 use crate::session::{Session, SessionHandle, run_to_completion};
-use crate::{ClientOptions, Error, ExternalCache};
+use crate::{ClientOptions, Error, ExternalCache, File};
 
 /// A connection to a cluster. Clones share one session, its caches and its write buffer.
 ///
@@ -30,13 +32,17 @@ struct Shared {
     replacement_mutex: tokio::sync::Mutex<Option<Error>>,
     /// The replaced sessions, which may still have open files.
     evicted_sessions: Mutex<Vec<Weak<Session>>>,
+    /// See [`Client::interrupt_writer`].
+    interrupted_inodes: Mutex<Vec<Weak<Inode>>>,
 }
 
 impl Shared {
     async fn close_session(&self, session: &Session) -> Result<(), Error> {
+        let inodes = Vec::from_iter(self.interrupted_inodes.lock().iter().filter_map(Weak::upgrade));
+        let report_result = try_join_all(inodes.iter().map(|inode| inode.report_interrupted_writer())).await;
         self.resources.cancelled_calls.refuse_file_changes(session.sync_inodes()).await;
         self.resources.cancelled_calls.wait_for_calls(None).await;
-        session.close().await?;
+        session.close().await.and(report_result)?;
         let evicted_sessions = Vec::from_iter(self.evicted_sessions.lock().iter().filter_map(Weak::upgrade));
         if evicted_sessions.iter().any(|session| session.has_lost_writes()) { Err(Error::SessionEnded) } else { Ok(()) }
     }
@@ -48,8 +54,16 @@ impl Client {
         options.check_values()?;
         let resources = Arc::new(Resources::new(endpoint, options));
         let session_handle = Mutex::new(Some(Session::open(resources.clone()).await?));
-        let (replacement_mutex, evicted_sessions) = Default::default();
-        Ok(Self { shared: Arc::new(Shared { resources, session_handle, replacement_mutex, evicted_sessions }) })
+        let (replacement_mutex, evicted_sessions, interrupted_inodes) = Default::default();
+        Ok(Self {
+            shared: Arc::new(Shared {
+                resources,
+                session_handle,
+                replacement_mutex,
+                evicted_sessions,
+                interrupted_inodes,
+            }),
+        })
     }
 
     /// Saves the writes of all files, and ends the session. Later calls fail with [`Error::SessionEnded`].
@@ -67,6 +81,13 @@ impl Client {
             close_error.clone().map_or(Ok(()), Err)
         })
         .await
+    }
+
+    /// Makes [`Self::close`] keep `file` out of checkpoints, as an eviction does, unless it is closed before.
+    pub fn interrupt_writer(&self, file: &File) {
+        if file.is_active() {
+            self.shared.interrupted_inodes.lock().push(Arc::downgrade(&file.inode));
+        }
     }
 
     /// `fsync` of a directory. Changes of names are durable when they return, so it fails only if the client is closed.

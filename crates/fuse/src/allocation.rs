@@ -3,11 +3,24 @@
 use std::ops::Range;
 
 use epochfs_client::Error;
+use epochfs_client::metadata::MetadataError;
 use epochfs_kernel_cache::ChangeKind;
 use fuser::{Errno, FallocateFlags};
 
 use crate::convert_error;
 use crate::open_file::OpenFile;
+
+/// Calls `reserve` for `padded_range`, or only for `range` if a quota refuses that. Stores then skip the padding.
+async fn reserve_padded_range<F: Future<Output = Result<(), Error>>>(
+    range: Range<u64>,
+    padded_range: Range<u64>,
+    reserve: impl Fn(Range<u64>) -> F,
+) -> Result<(), Error> {
+    match reserve(padded_range.clone()).await {
+        Err(Error::Metadata(MetadataError::QuotaExceeded)) if padded_range != range => reserve(range).await,
+        result => result,
+    }
+}
 
 impl OpenFile {
     pub async fn allocate_range(&self, range: Range<u64>, mode: FallocateFlags, thread_id: u32) -> Result<(), Errno> {
@@ -18,7 +31,8 @@ impl OpenFile {
         let page_bytes = rustix::param::page_size() as u64;
         let pages = start - start % page_bytes..end.next_multiple_of(page_bytes).min(file.get_known_size()).max(end);
         if !clears_range && (keeps_size || pages.end > end) {
-            file.reserve_space(pages.start, pages.end - pages.start).await.map_err(convert_error)?;
+            let reserve = |range: Range<u64>| file.reserve_space(range.start, range.end - range.start);
+            reserve_padded_range(start..end, pages.clone(), reserve).await.map_err(convert_error)?;
             if keeps_size {
                 return Ok(());
             }
@@ -30,7 +44,8 @@ impl OpenFile {
             } else if clears_range {
                 file.punch_hole(start, end - start).await?;
             } else {
-                file.allocate(pages.start, end - pages.start).await?;
+                let allocate = |range: Range<u64>| file.allocate(range.start, range.end - range.start);
+                reserve_padded_range(start..end, pages.start..end, allocate).await?;
             }
             if keeps_size { Ok::<_, Error>(0) } else { self.sync_size_change().await.map(|()| end) }
         };

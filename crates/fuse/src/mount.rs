@@ -9,6 +9,7 @@ use std::sync::Arc;
 use epochfs_client::Client;
 use epochfs_runtime::{Task, spawn_owned};
 use fuser::Session;
+use futures::FutureExt;
 use tokio::sync::oneshot;
 
 use crate::aborted_connection::drop_pages_through_processes;
@@ -218,10 +219,20 @@ impl Mount {
                 }
                 result.unwrap_or_else(|error| Err(io::Error::other(error)))
             }
-            None => epochfs_runtime::run_blocking(move || self.connection.detach()).await,
+            None => {
+                let result = epochfs_runtime::run_blocking(move || self.connection.detach()).await;
+                for file in self.state.files.list_files().iter().filter(|file| file.is_writable()) {
+                    self.state.client.interrupt_writer(file.get_file());
+                }
+                result
+            }
         };
         self.state.notifier.final_drop.set(()).ok();
-        self.state.close_page_cache().await;
+        // The pages of one file can wait for another mount. The close of the client reports the errors.
+        tokio::select! {
+            () = self.state.close_page_cache() => {}
+            () = self.state.sync_all_files().then(|_| std::future::pending()) => {}
+        }
         result.map_err(|error| MountError::Failed(self.mount_point, error))
     }
 }

@@ -259,6 +259,8 @@ pub enum Safeguard {
     UnchangedKernelSize,
     /// The kernel's size does not change until it shows the stamp of the last forced reply.
     ReplyStamp,
+    /// The kernel's size rises before the reply to a growing `fallocate` or truncation, so that it clears no pages.
+    RaiseBeforeGrowth,
     /// The last page and `SEEK_END` wait until the size of the page guard's fence is lowered.
     SizeFence,
     /// On a kernel whose invalidation does not wait for the writes of pages, a null read does.

@@ -173,7 +173,7 @@ impl InodeCache {
             }
             Event::ChangeApplied { id, end_offset, is_delivered } => self.finish_change(id, end_offset, is_delivered),
             Event::AnnouncementStarted(id) => self.record_truncation(id, Stage::Announcing),
-            Event::TruncationApplied(id) => self.record_truncation(id, Stage::Applied),
+            Event::TruncationApplied(id) => self.record_truncation(id, Stage::Applied { size: self.file_size }),
             Event::Finished(id) => {
                 self.finish_read(id);
                 self.changes.retain(|change| change.id != id);

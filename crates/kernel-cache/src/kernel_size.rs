@@ -20,6 +20,8 @@ const MAX_RETRY_DELAY: Duration = Duration::from_millis(32);
 pub struct SizeNeeds {
     /// The size must be at least the file's.
     pub raise: bool,
+    /// The size must be at least this, even if the file's is lower.
+    pub min_size: u64,
     /// The size must be at most the file's.
     pub lowering: bool,
     /// The kernel must have adopted the last reply.
@@ -143,7 +145,7 @@ impl KernelSize {
     /// Returns the sizes that the kernel can have once the unconfirmed callers have run, unless a call is changing them.
     pub fn find_idle_sizes(&self) -> Option<RangeInclusive<u64>> {
         let sizes = self.get_expected_sizes();
-        let max_size = if self.is_fenced() { crate::FENCE_SIZE_BYTES } else { 0 }.max(*sizes.start()).max(*sizes.end());
+        let max_size = if self.is_fenced() { crate::FENCE_SIZE_BYTES } else { 0 }.max(*sizes.end());
         (self.raise.is_none() && self.lowering.is_none() && !self.is_fence_required())
             .then_some(*sizes.start()..=max_size)
     }
@@ -168,7 +170,9 @@ impl KernelSize {
     /// Returns the sizes that the kernel can have once the answered writes have returned.
     pub fn get_expected_sizes(&self) -> RangeInclusive<u64> {
         let write = self.write.as_ref().filter(|write| !write.may_be_replaced);
-        self.min_size.max(write.map_or(0, |write| write.end_offset))..=self.max_size
+        // `max_size` omits the end of a delayed write if the file has shrunk since.
+        let max_size = self.max_size.max(self.write.as_ref().map_or(0, |write| write.end_offset));
+        self.min_size.max(write.map_or(0, |write| write.end_offset))..=max_size
     }
 
     pub fn find_exact_size(&self) -> Option<u64> {
@@ -349,7 +353,8 @@ impl KernelSize {
             self.query_fence(outbox);
         }
         let needs_removal = needs.fence_removal && self.has_removable_fence();
-        let needs_completion = needs.completion || needs.raise || needs.lowering || needs_removal;
+        let raised_size = needs.min_size.max(if needs.raise { file_size } else { 0 });
+        let needs_completion = needs.completion || raised_size > 0 || needs.lowering || needs_removal;
         let needs_adoption = needs.adoption || needs_completion;
         if !needs_adoption && !needs.punch_completion {
             self.retry_delay = FIRST_RETRY_DELAY;
@@ -389,11 +394,11 @@ impl KernelSize {
         } else if self.raise.is_some() {
         } else if needs_removal {
             start_probe(&mut self.refresh, KernelCall::Refresh, None);
-        } else if needs.raise && self.min_size < file_size {
-            self.max_size = self.max_size.max(file_size);
-            self.history.insert(file_size);
+        } else if self.min_size < raised_size {
+            self.max_size = self.max_size.max(raised_size);
+            self.history.insert(raised_size);
             self.version += 1;
-            self.raise = Some((outbox.start_call(KernelCall::RaiseSize(file_size), None), file_size));
+            self.raise = Some((outbox.start_call(KernelCall::RaiseSize(raised_size), None), raised_size));
         } else if self.fence.is_some() {
         } else if needs.lowering && self.min_size > file_size {
             start_probe(&mut self.refresh, KernelCall::Refresh, None);

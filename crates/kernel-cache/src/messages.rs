@@ -99,6 +99,9 @@ pub enum Request {
     OwnAttributes,
     /// Gives the kernel the file's size, for another mount's announcement. It waits for no lease.
     SizeUpdate,
+    /// Waits until the kernel has at least this size. A running change sends it if its reply raises the size to that,
+    /// because Linux 7.3 otherwise clears the pages beyond its former size, also those with other mounts' data.
+    Growth(u64),
     /// Waits until the kernel no longer has [`FENCE_SIZE_BYTES`]. Its caller holds the inode lock.
     FenceRemoval,
 }

@@ -78,6 +78,8 @@ pub struct Kernel {
     properties: KernelProperties,
     /// The share of the steps before which a thread pauses.
     pause_probability: f64,
+    /// Whether it clears the pages beyond its former size when a file grows, as Linux 7.3 does.
+    clears_growth: bool,
     state: Mutex<State>,
     state_changed: Notify,
     inode_lock: tokio::sync::Mutex<()>,
@@ -92,6 +94,7 @@ impl Kernel {
         let properties = KernelProperties { page_size_bytes: PAGE_BYTES, has_late_page_writes: world.draw_bool(0.5) };
         Arc::new_cyclic(|kernel| Self {
             pause_probability: world.draw_option([0.02, 0.1, 0.3]),
+            clears_growth: world.draw_bool(0.7),
             world,
             properties,
             state: Mutex::new(State { size, ..State::default() }),

@@ -34,6 +34,11 @@ fn size_change_before_the_adoption_of_a_reply_is_detected() {
 }
 
 #[test]
+fn growth_that_clears_other_mounts_data_is_detected() {
+    require_failure(Safeguard::RaiseBeforeGrowth, SCENARIO, "wrong data");
+}
+
+#[test]
 fn late_write_of_a_page_is_detected() {
     require_failure(Safeguard::NullRead, SCENARIO, "page write without the lease");
 }

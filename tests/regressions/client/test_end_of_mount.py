@@ -9,15 +9,17 @@ import pytest
 from harness.cluster import (
     get_mount_path,
     get_mount_point,
+    get_pid,
     list_session_ids,
     run_epochfs,
+    show_epochfs,
     signal_nodes,
     start_cluster,
     stop_nodes,
 )
 from harness.environment import CLUSTER_DIRECTORY
 from harness.files import read_file, write_file
-from harness.processes import Call, Worker, run_program, wait_until
+from harness.processes import Call, Worker, poll_until, run_program, wait_until
 
 RECORD = b"x" * 4096
 
@@ -73,3 +75,40 @@ def test_sigterm_saves_and_ends_the_session_beside_a_blocked_write(record_count)
     signal_nodes(signal.SIGCONT, ["mount-1"])
     assert list_session_ids("mount-0") == []
     assert read_file(get_mount_path(2, "output")) == data
+
+
+@pytest.mark.parametrize("is_closed", [False, True])
+def test_checkpoint_lacks_no_write_that_sigterm_has_interrupted(is_closed):
+    start_cluster("--servers", 3, "--mounts", 2, "--groups", 16)
+    get_mount_path(1, "run/step").mkdir(parents=True)
+    rank = Worker()
+    output = rank.evaluate_expression(f"os.open('{get_mount_path(0, 'run/step/rank')}', os.O_WRONLY | os.O_CREAT)")
+    rank.evaluate_expression(f"os.write({output}, b'x' * 1000), os.fsync({output})")
+    if is_closed:
+        rank.evaluate_expression(f"os.close({output})")
+    stop_nodes(["mount-0"], signal.SIGTERM)
+    result = show_epochfs("checkpoint", "commit", get_mount_path(1, "run/step"), "--expect-files", 1)
+    assert (result.returncode == 0) == is_closed
+
+
+def test_sigterm_saves_beside_a_blocked_truncation_of_a_mapped_file():
+    start_cluster("--servers", 3, "--mounts", 3, "--groups", 16, "--session-timeout", "300s")
+    write_file(get_mount_path(0, "table"), RECORD * 256)
+    resizer, reader, writer = Worker(), Worker(), Worker()
+    for index, worker in enumerate([resizer, reader]):
+        worker.evaluate_expression(f"globals().update(table=os.open('{get_mount_path(index, 'table')}', os.O_RDWR))")
+    for worker in reader, resizer:
+        worker.evaluate_expression("globals().update(mapping=__import__('mmap').mmap(table, 0, prot=1)), mapping[0]")
+    output = writer.evaluate_expression(f"os.open('{get_mount_path(0, 'output')}', os.O_WRONLY | os.O_CREAT)")
+    signal_nodes(signal.SIGSTOP, ["mount-1"])
+    # If the truncation starts after SIGTERM, the assertion holds too.
+    resizer.send_expression("os.ftruncate(table, 1)")
+    time.sleep(2)
+    assert writer.evaluate_expression(f"os.write({output}, b'x' * 100000)") == 100000
+    signal_nodes(signal.SIGTERM, ["mount-0"])
+    # A service manager kills the process after its timeout.
+    poll_until(lambda: not get_pid("mount-0"), 30)
+    signal_nodes(signal.SIGKILL, ["mount-0"])
+    signal_nodes(signal.SIGCONT, ["mount-1"])
+    run_epochfs("client", "evict", *list_session_ids("mount-0"))
+    assert len(read_file(get_mount_path(2, "output"))) == 100000

@@ -6,7 +6,6 @@ With CONTROL=1 the ranges are whole pages.
 import mmap
 import os
 
-import pytest
 from harness.cluster import get_mount_path, run_epochfs
 from harness.commands import create_quota_tree, get_quota
 from harness.environment import IS_CONTROL, MIB
@@ -39,17 +38,20 @@ def check_store(descriptor):
     assert (outcome, data) == ("ok", b"next"), f"msync got {outcome}, and the file starts with {data}"
 
 
-@pytest.mark.xfail(reason="known issue", strict=False)
 def test_store_into_a_stored_header():
     check_store(create_sparse_file_at_limit(write_header))
 
 
-@pytest.mark.xfail(reason="known issue", strict=False)
 def test_store_into_a_zeroed_range():
     check_store(create_sparse_file_at_limit(lambda descriptor: call_fallocate(descriptor, 0, HEADER_BYTES, ZERO_RANGE)))
 
 
-@pytest.mark.xfail(reason="known issue", strict=False)
+def test_store_into_the_hole_of_a_stored_page_is_refused():
+    mapping = mmap.mmap(create_sparse_file_at_limit(write_header), 0)
+    mapping[HEADER_BYTES : HEADER_BYTES + 4] = b"next"
+    assert get_outcome(mapping.flush) == "EDQUOT"
+
+
 def test_fallocate_of_stored_bytes():
     outcome = get_outcome(call_fallocate, create_sparse_file_at_limit(write_header), 0, HEADER_BYTES)
     assert outcome == "ok", f"fallocate of {HEADER_BYTES} stored bytes got {outcome}"

@@ -7,7 +7,6 @@ import os
 import random
 import time
 
-import pytest
 from harness.cluster import get_mount_path, start_cluster
 from harness.environment import IS_CONTROL, MIB
 from harness.processes import start_forked_call, wait_for_forked_call
@@ -41,7 +40,6 @@ def start_calls(mount_index, function):
     return start_forked_call(repeat_call)
 
 
-@pytest.mark.xfail(reason="known issue; the case rarely hits the remaining race", strict=False)
 def test_growing_fallocate_waits_for_held_read():
     start_cluster("--servers", 3, "--mounts", 2, "--groups", 8)
     get_mount_path(0, "file").write_bytes(b"x" * MIB)

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use epochfs_data_client::DataError;
-use epochfs_protocol::metadata::{LeaseDemand, Operation, Outcome};
+use epochfs_protocol::metadata::{LeaseDemand, Operation, Outcome, SizeCommit};
 use epochfs_runtime::{record_coverage, spawn};
 
 use super::lease_requests::ignore_closed_file;
@@ -55,6 +55,14 @@ impl Inode {
     /// Makes the next commit report a write that has not reached this client.
     pub fn record_external_loss(&self) {
         self.state.lock().size.record_lost_write();
+    }
+
+    /// Reports a lost write at once. It takes no lock, because a call that waits for another client can have them.
+    pub async fn report_interrupted_writer(&self) -> Result<(), Error> {
+        let commit = self.state.lock().size.build_empty_commit(self.session.resources.storage.get_epoch());
+        let Some(commit) = commit.map(|commit| SizeCommit { has_lost_write: true, ..commit }) else { return Ok(()) };
+        let result = self.session.send_mutation(Operation::Commit { inode_id: self.id, commit }).await;
+        ignore_closed_file(result.map(drop))
     }
 
     /// Makes the next commit report a write that the caller could not make. As on Linux, the attempt sets the times.

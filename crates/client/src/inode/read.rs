@@ -25,8 +25,10 @@ struct OverlayGuard<'a> {
 }
 
 impl OverlayGuard<'_> {
-    fn take_overlay(&self) -> ExtentMap {
-        self.inode.state.lock().buffer.finish_read(self.read_index)
+    /// Returns the overlay, and the size that includes its writes.
+    fn take_overlay(&self) -> (ExtentMap, u64) {
+        let mut state = self.inode.state.lock();
+        (state.buffer.finish_read(self.read_index), state.size.bounds.get_size())
     }
 }
 
@@ -43,15 +45,27 @@ impl Inode {
         if self.get_lease() == Lease::Uncached {
             return self.read_uncached(range).await;
         }
-        let (contents, size) = self.resolve_size().await?;
-        let range = range.start..range.end.min(size);
-        if range.is_empty() {
-            return Ok(Vec::new());
-        }
-        let overlay_guard = match self.state.lock().buffer.begin_read(range.clone()) {
-            Ok(unsaved_chunks) => return Ok(unsaved_chunks),
-            Err(read_index) => OverlayGuard { inode: self, read_index },
+        self.session.wait_valid().await?;
+        // One write can replace bytes and extend the file, so each size is taken together with the buffered data.
+        let (contents, size, overlay_guard) = {
+            let mut state = self.state.lock();
+            let (contents, size) = (state.size.bounds.contents, state.size.bounds.get_size());
+            if size <= range.start {
+                return Ok(Vec::new());
+            }
+            let mut result = state.buffer.begin_read(range.start..range.end.min(size));
+            if let Err(read_index) = result
+                && size < range.end
+            {
+                state.buffer.finish_read(read_index);
+                result = state.buffer.begin_read(range.clone());
+            }
+            match result {
+                Ok(unsaved_chunks) => return Ok(unsaved_chunks),
+                Err(read_index) => (contents, size, OverlayGuard { inode: self, read_index }),
+            }
         };
+        let (requested_end, range) = (range.end, range.start..range.end.min(size));
         let mut extents = match self.read_cached(contents.layout, size, &range, plan).await {
             Ok(extents) => extents,
             // The cache widens its requests, and a group that has lost data refuses the bytes around a rewritten range.
@@ -59,7 +73,13 @@ impl Inode {
             // The cache may have held the error of an earlier read.
             Err(_) => self.read_cached(contents.layout, size, &range, &ReadPlan::default()).await?,
         };
-        extents.insert_from(&overlay_guard.take_overlay(), &range);
+        let (overlay, new_size) = overlay_guard.take_overlay();
+        let end = new_size.clamp(range.end, requested_end);
+        if end > range.end {
+            record_coverage("read: extended by a concurrent write");
+            extents.insert_extent(range.end, vec![0; (end - range.end) as usize].into());
+        }
+        extents.insert_from(&overlay, &(range.start..end));
         Ok(extents.into_chunks())
     }
 
@@ -109,7 +129,7 @@ impl Inode {
     /// Otherwise a write that lands between the read and the size query, or a lost write, would appear as zeros.
     async fn read_uncached(self: &Arc<Self>, range: Range<u64>) -> Result<Vec<Bytes>, Error> {
         let storage = &self.session.resources.storage;
-        let mut queried_size = None;
+        let (mut queried_size, mut may_probe) = (None, true);
         loop {
             self.session.check_active()?;
             // A size includes this client's buffered writes, also those that returned during an earlier attempt.
@@ -117,15 +137,17 @@ impl Inode {
             let bounds = self.state.lock().size.bounds;
             let contents = bounds.contents;
             let current_size = queried_size.filter(|(queried, _)| *queried == contents).map(|(_, size)| size);
-            // The first attempt probes one request beyond the latest size, which spares a growing file the size query.
-            let probe =
-                split_into_requests(contents.layout, bounds.get_latest_size().max(range.start)..range.end).next();
-            let end = current_size.or(probe.map(|probe| probe.end)).map_or(range.end, |end| end.min(range.end));
+            // The probe of one request beyond the size spares a growing file the size query. It also gets the rest of a
+            // write that has replaced the last bytes and extended the file.
+            let probe_start = current_size.unwrap_or(bounds.get_latest_size()).max(range.start);
+            let probe = split_into_requests(contents.layout, probe_start..range.end).next();
+            let end = current_size.filter(|_| !may_probe).or(probe.map(|probe| probe.end));
+            let end = end.map_or(range.end, |end| end.min(range.end));
             let results = match self.read_pieces(contents.layout, range.start..end).await {
                 // The unreadable part may lie beyond the end of the file: a group that has lost data refuses holes.
-                Err(Error::Data(DataError::Unreadable)) if current_size.is_none() => {
+                Err(Error::Data(DataError::Unreadable)) if may_probe || current_size.is_none() => {
                     record_coverage("read: retried within the current size");
-                    queried_size = Some(self.resolve_size().await?);
+                    (queried_size, may_probe) = (Some(self.resolve_size().await?), false);
                     continue;
                 }
                 result => result?,
@@ -135,12 +157,13 @@ impl Inode {
             let chunks = Vec::from_iter(results.into_iter().flat_map(|result| result.chunks));
             if is_shrunk {
                 record_coverage("read: retried after a truncation");
-            } else if valid_end == range.end || current_size.is_some_and(|size| size <= valid_end) {
-                return Ok(chunks);
+            } else if valid_end == range.end || current_size.is_some_and(|size| size.max(range.start) == valid_end) {
+                return Ok(slice_chunks(range.start, &chunks, &(range.start..valid_end)));
             }
             let (new_contents, size) = *queried_size.insert(self.resolve_size().await?);
-            if !is_shrunk && new_contents == contents && size <= valid_end {
-                return Ok(slice_chunks(range.start, &chunks, &(range.start..size)));
+            // Data beyond `current_size` was written during this call, so a further attempt could meet the next write.
+            if !is_shrunk && new_contents == contents && current_size.map_or(size, |old| old.min(size)) <= valid_end {
+                return Ok(slice_chunks(range.start, &chunks, &(range.start..size.min(valid_end))));
             }
         }
     }

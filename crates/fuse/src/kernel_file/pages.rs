@@ -47,6 +47,9 @@ impl KernelFile {
         ticket.wait_for_permit().await?;
         self.padding.wait_for_readers(range.end, || self.has_page_reads()).await;
         let end_offset = change.await?;
+        if matches!(kind, ChangeKind::Allocation | ChangeKind::HolePunch) {
+            self.submit_request(Request::Growth(end_offset), 0).finish().await.ok();
+        }
         let id = ticket.id.take().expect("the change is running");
         self.send_event(Event::ChangeApplied { id, end_offset, is_delivered: !is_call_withdrawn() });
         Ok(end_offset)

@@ -19,8 +19,10 @@ pub(super) enum Stage {
     Running,
     /// A truncation that has taken effect, and waits for the confirmations of other mounts.
     Announcing,
-    /// A truncation that waits for the plan of its reply.
-    Applied,
+    /// A truncation that waits for the plan of its reply. The file had `size` at its end.
+    Applied {
+        size: u64,
+    },
 }
 
 #[derive(Debug)]
@@ -92,7 +94,7 @@ impl InodeCache {
 
     pub(super) fn finish_change(&mut self, id: RequestId, end_offset: u64, is_delivered: bool) {
         let Some(change) = self.changes.extract_if(.., |change| change.id == id).next() else { return };
-        // After a growing `fallocate`, some kernels also clear the pages from their former size on.
+        // If the raise of a `Request::Growth` has failed, some kernels clear the pages from their former size on.
         let former_size = self.kernel_size.get_min_size();
         let is_growth = change.locks_size() && end_offset > former_size;
         self.kernel_size.record_write(change.caller, end_offset, is_delivered);
@@ -131,13 +133,16 @@ impl InodeCache {
                     self.outbox.actions.push(Action::Admit(change.id, Permit::Proceed));
                 }
                 // The kernel waits for the held reads after the reply, and the size cannot rise until then.
-                Stage::Applied
-                    if !self.kernel_size.is_raising()
+                // Cached pages have no data beyond the kernel's size, and it must clear the stores to their padding.
+                Stage::Applied { size }
+                    if (self.has_pages() || !self.waits_for_raise(size.min(self.file_size), needs))
+                        && !self.kernel_size.is_raising()
                         && !self.kernel_size.is_fence_required()
                         && !self.has_reads_without_lease() =>
                 {
                     let Change { id, caller, .. } = self.changes.remove(index);
-                    let (size, kind) = (self.file_size, ReplyKind::Truncation);
+                    let (size, kind) =
+                        (self.file_size.min(size.max(self.kernel_size.get_min_size())), ReplyKind::Truncation);
                     let plan = self.kernel_size.plan_forced_reply(size, kind, (caller, true), &mut self.outbox);
                     self.lease.iter_mut().for_each(|lease| lease.data_end_offset = lease.data_end_offset.min(size));
                     self.outbox.actions.push(Action::Admit(id, Permit::Reply(plan)));

@@ -98,6 +98,7 @@ impl InodeCache {
             Request::Open { is_writable } => {
                 !(is_writable && self.get_lease() == Some(PageLease::Read)) && self.is_raised(waiter, needs)
             }
+            Request::Growth(size) => !self.waits_for_raise(size, needs),
             Request::SizeUpdate => self.is_discard_blocked() || self.is_size_current(waiter, needs),
             Request::OwnAttributes => {
                 let may_lower = self.may_lower_size();
@@ -127,6 +128,15 @@ impl InodeCache {
 
     fn must_give_up(&self, waiter: &Waiter) -> bool {
         waiter.is_expired || self.is_kernel_unreachable
+    }
+
+    /// Returns whether a reply that extends the file to `size` must wait, because the kernel would clear pages after it.
+    pub(super) fn waits_for_raise(&self, size: u64, needs: &mut SizeNeeds) -> bool {
+        let must_raise = self.kernel_size.get_min_size() < size
+            && !self.is_kernel_unreachable
+            && is_safeguard_enabled(Safeguard::RaiseBeforeGrowth);
+        needs.min_size = needs.min_size.max(if must_raise { size } else { 0 });
+        must_raise
     }
 
     fn is_raised(&self, waiter: &Waiter, needs: &mut SizeNeeds) -> bool {

@@ -264,6 +264,9 @@ impl Driver {
             ChangeKind::ModificationTime => unreachable!("the model has no times"),
         };
         let end_offset = if kind == ChangeKind::HolePunch { 0 } else { end };
+        if kind == ChangeKind::Allocation {
+            self.send_request(Request::Growth(end_offset), None).await;
+        }
         self.send_event(Event::ChangeApplied { id, end_offset, is_delivered: true });
         result.expect(NO_ERRORS)
     }

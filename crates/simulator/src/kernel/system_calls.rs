@@ -92,6 +92,13 @@ impl Kernel {
         self.state.lock().size
     }
 
+    /// Clears the pages of `range`, by which a `fallocate` or a `SETATTR` extends the kernel's size.
+    async fn clear_growth(&self, range: Range<u64>) {
+        if self.clears_growth && !range.is_empty() {
+            self.truncate_pages(range).await;
+        }
+    }
+
     /// The end of `fuse_do_setattr`. The kernel adopts the reply however late.
     async fn adopt_forced_reply(self: &Arc<Self>, plan: ReplyPlan) {
         self.pause_thread().await;
@@ -100,6 +107,7 @@ impl Kernel {
             state.adopt_reply(plan)
         });
         if old_size != plan.size {
+            self.clear_growth(old_size..plan.size).await;
             self.truncate_pages(plan.size..u64::MAX).await;
             self.invalidate_pages(&WHOLE_FILE).await;
         }
@@ -140,6 +148,8 @@ impl Kernel {
         self.pause_thread().await;
         self.driver.change_file(descriptor, (ChangeKind::Allocation, size..size), Vec::new(), caller).await;
         self.pause_thread().await;
+        let old_size = self.state.lock().size;
+        self.clear_growth(old_size..size).await;
         self.update_state(|state| state.raise_size(size));
         self.pause_thread().await;
         self.update_state(|state| state.is_size_unstable = false);
