@@ -1,13 +1,16 @@
 //! A proposed member's side of a tail transfer.
 
-use std::sync::Arc;
+use std::collections::BTreeMap;
+use std::sync::{Arc, Weak};
 
 use epochfs_protocol::peer::{FetchPurpose, PeerRefusal, StageTails, StagedCopy, Tail};
 use epochfs_replication::{Update, VersionSet};
 use epochfs_runtime::record_coverage;
 use epochfs_store::Operation;
-use epochfs_types::{GroupIndex, ServerId};
+use epochfs_types::{GroupIndex, Revision, ServerId};
 use futures::{StreamExt, stream};
+use parking_lot::Mutex;
+use tokio::sync::OnceCell;
 
 use crate::maintenance::deletion::Deleter;
 use crate::maintenance::repair::Repairer;
@@ -17,12 +20,17 @@ use crate::node::Node;
 /// Limit on the tails of one request that are fetched at the same time.
 const MAX_CONCURRENT_TAILS: usize = 64;
 
+/// A tail's coordinator, group and proposal.
+type TailKey = (ServerId, GroupIndex, Revision);
+
 /// Stages the tails of proposals.
 pub struct Stager {
     node: Arc<Node>,
     deleter: Arc<Deleter>,
     fetcher: Arc<Fetcher>,
     repairer: Arc<Repairer>,
+    /// The results of the tails whose records are being fetched.
+    running_fetches: Mutex<BTreeMap<TailKey, Weak<OnceCell<StagedCopy>>>>,
 }
 
 impl Stager {
@@ -37,6 +45,7 @@ impl Stager {
             deleter: deleter.clone(),
             fetcher: fetcher.clone(),
             repairer: repairer.clone(),
+            running_fetches: Mutex::default(),
         })
     }
 
@@ -48,12 +57,11 @@ impl Stager {
         self.node.admit_proposals(request.member, &proposals).await?;
         let mut copies = vec![None; proposals.len()];
         let stager = &self;
-        let mut results =
-            stream::iter(request.tails.into_iter().enumerate())
-                .map(|(index, (group, tail))| async move {
-                    (index, stager.stage_tail(request.coordinator, group, tail).await)
-                })
-                .buffer_unordered(MAX_CONCURRENT_TAILS);
+        let mut results = stream::iter(request.tails.into_iter().enumerate())
+            .map(|(index, (group, tail))| async move {
+                (index, stager.stage_tail_once(request.coordinator, group, tail).await)
+            })
+            .buffer_unordered(MAX_CONCURRENT_TAILS);
         while let Some((index, copy)) = results.next().await {
             copies[index] = copy;
         }
@@ -61,7 +69,23 @@ impl Stager {
         Ok(copies)
     }
 
-    /// Stages `tail` without syncing it. Repeated and concurrent attempts stage the same extents, which is harmless.
+    /// Joins a running attempt. A coordinator repeats its request after a late ping, when the link is congested already.
+    async fn stage_tail_once(&self, coordinator: ServerId, group: GroupIndex, tail: Tail) -> Option<StagedCopy> {
+        if tail.versions.until <= tail.versions.after {
+            return self.stage_tail(coordinator, group, tail).await;
+        }
+        let result = {
+            let (mut fetches, key) = (self.running_fetches.lock(), (coordinator, group, tail.proposal_revision));
+            fetches.retain(|_, result| result.strong_count() > 0);
+            let result = fetches.get(&key).and_then(Weak::upgrade).unwrap_or_default();
+            fetches.insert(key, Arc::downgrade(&result));
+            result
+        };
+        let stage_tail = async || self.stage_tail(coordinator, group, tail).await.ok_or(());
+        result.get_or_try_init(stage_tail).await.ok().copied()
+    }
+
+    /// Stages `tail` without syncing it. Repeated attempts stage the same extents, which is harmless.
     async fn stage_tail(&self, coordinator: ServerId, group: GroupIndex, tail: Tail) -> Option<StagedCopy> {
         let (phase, missing_versions) = {
             let locked = self.node.groups.lock(group);

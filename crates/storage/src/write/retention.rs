@@ -11,16 +11,20 @@ use epochfs_runtime::{Buffer, attach_permit, record_coverage, spawn_owned};
 use epochfs_types::{GroupIndex, PayloadRanges, RequestId, SessionId};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use tokio::sync::Semaphore;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::Instant;
 
 use crate::node::Node;
 
-/// Longer than a configuration change, and than the queue in front of the retry.
-const RETENTION_TIME: Duration = Duration::from_secs(5);
+/// Longer than a configuration change under load, and than the queue in front of the retry.
+const RETENTION_TIME: Duration = Duration::from_secs(60);
+/// From this age, a payload makes room for a new one. Most such payloads get no retry.
+const MIN_RETENTION_TIME: Duration = Duration::from_secs(5);
 
 struct Entry {
     ranges: PayloadRanges,
     payload: Bytes,
+    refusal_time: Instant,
     _expiry: epochfs_runtime::Task,
 }
 
@@ -44,12 +48,24 @@ impl RetainedPayloads {
         Some(payload)
     }
 
+    /// Reserves `bytes` of the budget, for which it drops the oldest payloads beyond [`MIN_RETENTION_TIME`].
+    fn reserve_bytes(&self, bytes: usize) -> Option<OwnedSemaphorePermit> {
+        loop {
+            if let Ok(permit) = self.budget.clone().try_acquire_many_owned(bytes as u32) {
+                return Some(permit);
+            }
+            let mut entries = self.entries.lock();
+            let oldest = entries.iter().map(|(key, entry)| (entry.refusal_time, *key)).min();
+            entries.remove(&oldest.filter(|(time, _)| time.elapsed() >= MIN_RETENTION_TIME)?.1);
+        }
+    }
+
     /// Retains a copy of `payload` if the budget has room for it.
     fn insert_write(&self, write: &Write, payload: &[u8]) {
         let (WriteContent::Data(ranges), Some(session_id)) = (&write.content, write.fence.session_id) else {
             return;
         };
-        let Ok(permit) = self.budget.clone().try_acquire_many_owned(payload.len() as u32) else { return };
+        let Some(permit) = self.reserve_bytes(payload.len()) else { return };
         let key = (session_id, write.request_id);
         let mut copy = Buffer::allocate(payload.len());
         copy.copy_from_slice(payload);
@@ -58,8 +74,8 @@ impl RetainedPayloads {
             tokio::time::sleep(RETENTION_TIME).await;
             entries.lock().remove(&key);
         });
-        let entry =
-            Entry { ranges: ranges.clone(), payload: attach_permit(copy.into_bytes(), permit), _expiry: expiry };
+        let payload = attach_permit(copy.into_bytes(), permit);
+        let entry = Entry { ranges: ranges.clone(), payload, refusal_time: Instant::now(), _expiry: expiry };
         self.entries.lock().insert(key, entry);
     }
 
