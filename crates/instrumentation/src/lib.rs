@@ -87,6 +87,12 @@ pub enum Safeguard {
     QueueReport,
     /// A server keeps sending heartbeats while the reply to one is late.
     PipelinedHeartbeats,
+    /// The map leader waits longer for activations after each epoch that has left proposals open.
+    ActivationBackoff,
+    /// A server's saturation and delays postpone verdicts on it.
+    LoadReport,
+    /// A server that is saturated, or whose pings fail, pings further peers.
+    FurtherPings,
     /// A client sends new fragments to spares instead of a holder that is far behind the others.
     SlowHolderRelief,
     /// A primary copies the descriptors of its gaps before it releases, converts or reports.

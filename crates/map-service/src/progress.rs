@@ -1,22 +1,34 @@
 //! Commits the activations and completeness reports of many servers together, so that a change takes few epochs.
+//!
+//! A batch ends at once when every open proposal is reported. Otherwise it waits for the others, and longer after each
+//! epoch, so that slow coordinators cause at most one epoch in [`MAX_ACTIVATION_DELAY`].
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use epochfs_protocol::LeaderResponse;
 use epochfs_protocol::map::{ActivateProposals, ReportComplete};
+use epochfs_runtime::{Safeguard, is_safeguard_enabled};
+use epochfs_types::{GroupIndex, Revision};
+use rustc_hash::FxHashSet;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, timeout_at};
 
 use crate::service::Service;
-use crate::state::Operation;
+use crate::state::{MapState, Operation};
 
 pub const MAX_QUEUED_REPORTS: usize = 4096;
-/// Longest wait for other coordinators, by which writes to a sealed group are delayed. It grows with the number of
+/// The first wait for a further activation, by which writes to a sealed group are delayed. It grows with the number of
 /// servers, as the cost of an epoch does.
 const ACTIVATION_DELAY_PER_SERVER: Duration = Duration::from_micros(600);
 const MIN_ACTIVATION_DELAY: Duration = Duration::from_millis(25);
-/// Longest wait for any other report. Each commit sends a delta to every server.
+/// An epoch that leaves proposals open multiplies the delay by this factor. A batch lasts at most as many delays.
+const BACKOFF_FACTOR: u32 = 4;
+/// Limit on the delay, and on the duration of a batch.
+const MAX_ACTIVATION_DELAY: Duration = Duration::from_secs(2);
+/// Time without such an epoch after which the delay is the first one again.
+const BACKOFF_MEMORY: Duration = Duration::from_secs(5);
+/// Longest wait of a batch without activations. Each commit sends a delta to every server.
 const MAX_DELAY: Duration = Duration::from_millis(200);
 /// A batch ends with the report that reaches this number of groups.
 const MAX_BATCH_ENTRIES: usize = 32_768;
@@ -30,6 +42,46 @@ pub struct QueuedProgress {
     progress: Progress,
     /// Dropped if the commit fails.
     committed: oneshot::Sender<()>,
+}
+
+/// The wait for further activations.
+#[derive(Default)]
+struct ActivationBackoff {
+    /// The time and the delay of the last batch that left proposals open.
+    last_partial_batch: Option<(Instant, Duration)>,
+}
+
+impl ActivationBackoff {
+    fn compute_delay(&self, server_count: usize, now: Instant) -> Duration {
+        let first_delay = MIN_ACTIVATION_DELAY.max(ACTIVATION_DELAY_PER_SERVER * server_count as u32);
+        let recent_batch = self.last_partial_batch.filter(|(time, _)| now - *time < BACKOFF_MEMORY);
+        let recent_batch = recent_batch.filter(|_| is_safeguard_enabled(Safeguard::ActivationBackoff));
+        recent_batch.map_or(first_delay, |(_, delay)| delay * BACKOFF_FACTOR).min(MAX_ACTIVATION_DELAY)
+    }
+}
+
+/// The proposals for which a batch has no activation. A coordinator can repeat one, and a verdict can replace proposals.
+#[derive(Default)]
+struct OpenProposals {
+    map_revision: Revision,
+    awaited: FxHashSet<(GroupIndex, Revision)>,
+}
+
+impl OpenProposals {
+    /// Accounts for the last of `requests`, and returns whether they cover all proposals of `state`.
+    fn record_request(&mut self, state: &MapState, mut requests: &[ActivateProposals]) -> bool {
+        if std::mem::replace(&mut self.map_revision, state.map.revision) == state.map.revision {
+            requests = &requests[requests.len() - 1..];
+        } else {
+            let proposals = state.map.iter_groups().filter_map(|(index, row)| Some((index, row.proposal.as_ref()?)));
+            let proposals = proposals.filter(|(_, proposal)| proposal.members.is_some());
+            self.awaited = proposals.map(|(index, proposal)| (index, proposal.revision)).collect();
+        }
+        for activation in requests.iter().flat_map(|request| &request.activations) {
+            self.awaited.remove(&(activation.group, activation.proposal_revision));
+        }
+        self.awaited.is_empty()
+    }
 }
 
 impl Service {
@@ -52,25 +104,23 @@ impl Service {
     }
 
     pub async fn commit_progress(self: Arc<Self>, mut queue: mpsc::Receiver<QueuedProgress>) {
+        let mut backoff = ActivationBackoff::default();
         while let Some(first) = queue.recv().await {
-            let (operation, waiters) = self.collect_batch(first, &mut queue).await;
+            let (operation, waiters) = self.collect_batch(first, &mut queue, &mut backoff).await;
             if self.commit_operation(operation).await.is_ok() {
                 waiters.into_iter().for_each(|waiter| _ = waiter.send(()));
             }
         }
     }
 
-    /// Returns early once every open proposal has been reported.
     async fn collect_batch(
         &self,
         first: QueuedProgress,
         queue: &mut mpsc::Receiver<QueuedProgress>,
+        backoff: &mut ActivationBackoff,
     ) -> (Operation, Vec<oneshot::Sender<()>>) {
-        let view = self.get_view();
-        let proposals = view.state.map.groups.iter().filter_map(|group| group.proposal.as_ref());
-        let mut unreported_count = proposals.filter(|proposal| proposal.members.is_some()).count();
-        let activation_delay =
-            MIN_ACTIVATION_DELAY.max(ACTIVATION_DELAY_PER_SERVER * view.state.map.servers.len() as u32);
+        let delay = backoff.compute_delay(self.get_view().state.map.servers.len(), Instant::now());
+        let (mut open_proposals, mut max_deadline) = (OpenProposals::default(), None);
         let (mut activations, mut completions, mut waiters) = (Vec::new(), Vec::new(), Vec::new());
         let (mut deadline, mut entry_count) = (Instant::now() + MAX_DELAY, 0);
         let mut next = Some(first);
@@ -79,10 +129,12 @@ impl Service {
             match progress {
                 Progress::Activations(request) => {
                     entry_count += request.activations.len();
-                    unreported_count = unreported_count.saturating_sub(request.activations.len());
-                    let delay = if unreported_count == 0 { Duration::ZERO } else { activation_delay };
-                    deadline = deadline.min(Instant::now() + delay);
                     activations.push(request);
+                    let now = Instant::now();
+                    let max_deadline =
+                        *max_deadline.get_or_insert(now + MAX_ACTIVATION_DELAY.min(delay * BACKOFF_FACTOR));
+                    let is_complete = open_proposals.record_request(&self.get_view().state, &activations);
+                    deadline = if is_complete { now } else { max_deadline.min(now + delay) };
                 }
                 Progress::Completions(request) => {
                     entry_count += request.groups.len() + request.partial_groups.len();
@@ -93,6 +145,9 @@ impl Service {
                 break;
             }
             next = timeout_at(deadline, queue.recv()).await.ok().flatten();
+        }
+        if !open_proposals.awaited.is_empty() {
+            backoff.last_partial_batch = Some((Instant::now(), delay));
         }
         (Operation::ReportProgress { activations, completions }, waiters)
     }

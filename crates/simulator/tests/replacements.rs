@@ -74,3 +74,13 @@ fn conversion_in_the_repair_reserve_is_detected() {
 fn conversion_beside_a_spare_that_is_down_is_detected() {
     require_failure(Safeguard::MoveWaitsForSpare, "move_to_a_spare_that_is_down", "wrong redundancy");
 }
+
+#[test]
+fn epoch_for_each_coordinator_is_detected() {
+    require_failure(Safeguard::ActivationBackoff, "drain_with_uneven_coordinators", "too many epochs");
+}
+
+#[test]
+fn verdict_on_a_congested_server_is_detected() {
+    require_failure(Safeguard::LoadReport, "writes_behind_a_long_input_queue", "false verdict");
+}

@@ -16,6 +16,7 @@ mod priority_gate;
 mod range_locks;
 mod read;
 mod relay;
+mod scheduling_probe;
 #[cfg(test)]
 mod schema_tests;
 mod server;

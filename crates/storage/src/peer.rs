@@ -10,7 +10,7 @@ use epochfs_protocol::Method;
 use epochfs_protocol::map::{PeerFailure, PeerLatency};
 use epochfs_protocol::peer::{JUMBO_FRAME_PADDING, PeerRefusal, Ping};
 use epochfs_protocol::peer_relay::PeerRelayed;
-use epochfs_runtime::{Batcher, get_random_u64};
+use epochfs_runtime::{Batcher, Safeguard, get_random_u64, is_safeguard_enabled};
 use epochfs_transport::{Call, Channel, Endpoint, Payload, Reply, TransportError};
 use epochfs_types::{GroupIndex, Incarnation, ServerId, Version};
 use parking_lot::{Mutex, RwLock};
@@ -18,6 +18,7 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
 
 use crate::failure_log::FailureLog;
+use crate::map::follower::View;
 use crate::node::{HOLD_TIMEOUT, Node};
 use crate::read::confirmation::ConfirmationRequest;
 use crate::space::admission::PeerSpace;
@@ -34,6 +35,8 @@ const PING_TIMEOUT: Duration = Duration::from_secs(1);
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(4);
 /// Time for which a failed ping is reported, unless a later one succeeds.
 const FAILURE_LIFETIME: Duration = Duration::from_secs(2);
+/// A server with this many failed pings has shown enough, and pings no further peers for that reason.
+const MAX_FAILED_PING_COUNT: usize = 8;
 /// Number of failed transfers of payloads from which the link is reported, although pings pass.
 pub const MAX_FAILED_TRANSFER_COUNT: u32 = 3;
 /// In a small pool, a server sends records over about this many connections in all.
@@ -73,6 +76,8 @@ struct Health {
     latency: Option<Duration>,
     /// Whether the peer has synced a record since the last heartbeat.
     has_replied: bool,
+    /// Whether the peer has answered a ping since the last heartbeat.
+    has_answered_ping: bool,
     /// The number of [`PeerFailureReport`]s.
     failure_report_count: usize,
     /// The time of the last failed fetch, and the number of those that were within [`FAILURE_LIFETIME`] of each other.
@@ -161,7 +166,8 @@ impl Peer {
             }
         };
         if let Ok(Ok(())) = reply {
-            self.health.lock().failure = None;
+            let mut health = self.health.lock();
+            (health.failure, health.has_answered_ping) = (None, true);
             return waiters;
         }
         let is_unanswered =
@@ -276,6 +282,11 @@ impl Peer {
         health.latency = health.latency.max(Some(age));
     }
 
+    /// Returns whether the peer has answered a ping since the last call.
+    pub fn take_ping_answer(&self) -> bool {
+        std::mem::take(&mut self.health.lock().has_answered_ping)
+    }
+
     /// Returns the recent failure, if any, and the longest sync latency since the last call.
     pub fn take_report(&self) -> (Option<PeerFailure>, Option<PeerLatency>) {
         let mut health = self.health.lock();
@@ -304,6 +315,37 @@ impl Peers {
     /// Waits until a peer has begun to refuse connections, which the next heartbeat should report at once.
     pub async fn wait_for_refusal(&self) {
         self.peer_refused.notified().await;
+    }
+
+    /// Pings each reported peer again. With `needs_sample`, or if a ping has failed, it also pings a random peer in
+    /// another failure domain. Its answer shows that this server is not cut off, and failures of several that it is.
+    pub fn start_pings(&self, view: &View, needs_sample: bool) {
+        let is_reachable = |server_id| view.servers.get(&server_id).is_some_and(epochfs_map::Server::is_reachable);
+        let (mut failure_count, mut candidates) = (0, Vec::new());
+        for peer in self.list_peers().into_iter().filter(|peer| view.is_server_up(peer.server_id)) {
+            let (has_failed, has_report) = {
+                let health = peer.health.lock();
+                (health.get_recent_failure().is_some(), health.has_failure_report())
+            };
+            if has_failed || has_report {
+                // One late reply must not count as a partition, and a real one must stay visible without traffic.
+                peer.suspect_failure();
+                failure_count += usize::from(has_failed && is_reachable(peer.server_id));
+            } else {
+                candidates.push(peer);
+            }
+        }
+        if (needs_sample || (1..MAX_FAILED_PING_COUNT).contains(&failure_count))
+            && is_reachable(self.own_server_id)
+            && is_safeguard_enabled(Safeguard::FurtherPings)
+        {
+            candidates.retain(|peer| {
+                is_reachable(peer.server_id) && !view.share_failure_domain(peer.server_id, self.own_server_id)
+            });
+            if let Some(index) = (get_random_u64() as usize).checked_rem(candidates.len()) {
+                candidates[index].suspect_failure();
+            }
+        }
     }
 
     pub fn list_peers(&self) -> Vec<Arc<Peer>> {

@@ -14,7 +14,11 @@ pub struct Jitter {
 
 impl Jitter {
     pub fn record_lateness(&mut self, lateness: Duration, now: Duration) {
-        *self = Self { lateness: self.get_lateness(now).max(lateness.min(MAX_JITTER)), time: now };
+        self.record_unlimited_lateness(lateness.min(MAX_JITTER), now);
+    }
+
+    pub fn record_unlimited_lateness(&mut self, lateness: Duration, now: Duration) {
+        *self = Self { lateness: self.get_lateness(now).max(lateness), time: now };
     }
 
     pub fn get_lateness(&self, now: Duration) -> Duration {

@@ -5,13 +5,17 @@
 //!
 //! A large pool needs longer evidence. At any time, one of its servers is briefly slow; a verdict interrupts all clients;
 //! and they have spares for their fragments meanwhile. See `journal/design/congestion.md`.
+//!
+//! A server that waits for its link or its processors needs the longest evidence. In an overloaded pool, the peak rate is
+//! out of every server's reach, so only the others' present rate counts.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use epochfs_protocol::map::Heartbeat;
 use epochfs_types::{REPLICA_COUNT, ServerId};
 
+use super::overload::is_pool_overloaded;
 use crate::state::{Liveness, MapState};
 
 /// Servers are compared in windows of this length.
@@ -70,18 +74,22 @@ impl Latencies {
         self.counters.insert(member.server_id, Counters { time: now, written_bytes: *written_bytes, other_bytes });
     }
 
-    /// Returns the healthy servers that have now become slow.
-    pub fn find_slow_servers(&mut self, state: &MapState, now: Duration) -> Vec<ServerId> {
-        if now - self.window_start < WINDOW {
-            return Vec::new();
+    /// Returns the healthy servers that have become slow.
+    pub fn find_slow_servers(
+        &mut self,
+        state: &MapState,
+        overloaded_ids: &BTreeSet<ServerId>,
+        now: Duration,
+    ) -> Vec<ServerId> {
+        if now - self.window_start >= WINDOW {
+            self.window_start = now;
+            self.score_outliers(state, overloaded_ids);
         }
-        self.window_start = now;
-        self.score_outliers(state);
         self.scores.retain(|server_id, score| *score > 0 && is_healthy_member(state, server_id));
         self.scores.iter().filter(|(_, score)| **score >= SLOW_SCORE).map(|(server_id, _)| *server_id).collect()
     }
 
-    fn score_outliers(&mut self, state: &MapState) {
+    fn score_outliers(&mut self, state: &MapState, overloaded_ids: &BTreeSet<ServerId>) {
         let (latencies, rates) = (self.take_latencies(), self.take_rates(state));
         // At the end of a checkpoint, only the slow server may have writes left.
         if latencies.len() >= REPLICA_COUNT {
@@ -93,11 +101,14 @@ impl Latencies {
         self.pool_rates.resize(pool_factor, 0);
         self.peak_rate = self.pool_rates.iter().copied().min().unwrap_or(0).max(self.peak_rate);
         let Some(threshold) = self.pool_latency.map(|latency| latency.saturating_mul(OUTLIER_FACTOR)) else { return };
+        let has_peak_rate = !is_pool_overloaded(overloaded_ids.len(), state.map.servers.len());
+        let peak_rate = if has_peak_rate { self.peak_rate } else { 0 };
         for (server_id, latency) in latencies {
             let Some(rates) = rates.get(&server_id) else { continue };
             let is_outlier = latency >= threshold.max(MIN_OUTLIER_LATENCY);
             let score = self.scores.entry(server_id).or_default();
-            *score = match get_outlier_score(rates.total, pool_rate, self.peak_rate).filter(|_| is_outlier) {
+            *score = match get_outlier_score(rates.total, pool_rate, peak_rate).filter(|_| is_outlier) {
+                Some(_) if overloaded_ids.contains(&server_id) => (*score + 1).min(SLOW_SCORE),
                 Some(increase) => (*score + increase.div_ceil(pool_factor as u32)).min(SLOW_SCORE),
                 None => score.saturating_sub(RECOVERY_SCORE),
             };
@@ -142,7 +153,7 @@ fn is_healthy_member(state: &MapState, server_id: &ServerId) -> bool {
         && state.server_records[server_id].liveness == Liveness::Healthy
 }
 
-fn compute_median<T: Ord + Copy>(values: impl Iterator<Item = T>) -> Option<T> {
+pub fn compute_median<T: Ord + Copy>(values: impl Iterator<Item = T>) -> Option<T> {
     let mut values: Vec<_> = values.collect();
     let index = values.len().checked_sub(1)? / 2;
     Some(*values.select_nth_unstable(index).1)

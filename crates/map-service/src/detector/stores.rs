@@ -10,6 +10,7 @@ use epochfs_protocol::map::{MIN_STALL_TIMEOUT, StoreStall};
 use epochfs_types::{REPLICA_COUNT, ServerId};
 
 use super::evidence::Evidence;
+use super::latency::compute_median;
 use super::{Detector, JITTER_FACTOR, Verdicts, compute_upper_decile};
 use crate::state::{Liveness, MapState};
 
@@ -17,7 +18,9 @@ use crate::state::{Liveness, MapState};
 pub const MAX_STALL_TIMEOUT: Duration = Duration::from_secs(10);
 /// Age from which a proposal counts as waiting for a stalled member.
 const MIN_BLOCKED_TIME: Duration = Duration::from_secs(5);
-const MAX_PROPOSAL_TIMEOUT: Duration = Duration::from_secs(120);
+pub(super) const MAX_PROPOSAL_TIMEOUT: Duration = Duration::from_secs(120);
+/// Any stall is normal up to this multiple of those that half of the pool has recently ended.
+const COMMON_STALL_FACTOR: u32 = 4;
 
 impl Evidence {
     pub fn get_stall_duration(&self) -> Duration {
@@ -60,6 +63,7 @@ impl Detector {
             usable_ids.into_iter().partition(|id| is_suspect(id) && !self.servers[id].liveness.is_usable());
         verdicts.extend(excluded_ids.into_iter().map(|server_id| (server_id, Liveness::Stalled)));
         member_ids.retain(|server_id| state.map.servers[server_id].is_in_service());
+        let common_timeout = self.compute_common_stall_timeout(state);
         // A proposal seals its group until each member has synced. Without the stalled one, reads can continue.
         let is_blocking = |server_id: &&ServerId| {
             // A stall that the proposal does not wait for, such as that of one read, lets it finish sooner.
@@ -69,7 +73,7 @@ impl Detector {
                 proposals.filter(|proposal| self.revision_times.was_known_at(proposal.revision, start_time));
             let mut proposals = old_proposals.filter_map(|proposal| proposal.members);
             let evidence = &self.servers[server_id];
-            evidence.get_stall_duration() >= evidence.get_proposal_timeout(self.now)
+            evidence.get_stall_duration() >= evidence.get_proposal_timeout(self.now).max(common_timeout)
                 && proposals.any(|members| members.iter().any(|member| member.server_id == **server_id))
         };
         verdicts.extend(member_ids.iter().filter(is_blocking).map(|server_id| (*server_id, Liveness::Stalled)));
@@ -81,9 +85,20 @@ impl Detector {
             member_ids.iter().map(|server_id| self.servers[server_id].recent_stalls.get_lateness(self.now));
         let timeout =
             (compute_upper_decile(recent_stalls.collect()) * JITTER_FACTOR).clamp(MIN_STALL_TIMEOUT, MAX_STALL_TIMEOUT);
-        let stalled_ids = member_ids.iter().filter(|server_id| self.servers[server_id].get_stall_duration() >= timeout);
+        let stalled_ids = member_ids.iter().filter(|server_id| {
+            let evidence = &self.servers[server_id];
+            let own_timeout = evidence.overload.get_work_timeout(self.now).min(MAX_STALL_TIMEOUT);
+            evidence.get_stall_duration() >= timeout.max(common_timeout).max(own_timeout)
+        });
         verdicts.extend(
             stalled_ids.take(member_ids.len().saturating_sub(REPLICA_COUNT)).map(|id| (*id, Liveness::Stalled)),
         );
+    }
+
+    /// Returns the duration up to which a stall is common in the pool, so that another server would be no faster.
+    fn compute_common_stall_timeout(&self, state: &MapState) -> Duration {
+        let servers = self.servers.iter().filter(|(server_id, _)| state.map.servers[server_id].is_in_service());
+        let durations = servers.map(|(_, evidence)| evidence.ended_stalls.get_lateness(self.now));
+        (compute_median(durations).unwrap_or_default() * COMMON_STALL_FACTOR).min(MAX_PROPOSAL_TIMEOUT)
     }
 }

@@ -16,6 +16,7 @@ pub(super) mod replacements;
 pub(super) mod restores;
 mod scripted_write;
 pub(super) mod sustained_load;
+pub(super) mod verdicts;
 pub(super) mod writes;
 
 use std::sync::Arc;

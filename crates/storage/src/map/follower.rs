@@ -53,6 +53,11 @@ impl View {
     pub fn is_server_up(&self, server_id: ServerId) -> bool {
         self.servers.get(&server_id).is_some_and(|server| server.down_since.is_none())
     }
+
+    pub fn share_failure_domain(&self, first_id: ServerId, second_id: ServerId) -> bool {
+        let get_domain = |server_id| self.servers.get(&server_id).map(|server| &server.failure_domain);
+        get_domain(first_id) == get_domain(second_id)
+    }
 }
 
 /// The groups that concern this server, by its role in them.

@@ -9,7 +9,7 @@ use epochfs_map::Member;
 use epochfs_protocol::map::{ActivateProposals, Activation, ReportCorruptTail};
 use epochfs_protocol::peer::{GetLogEnds, PeerRefusal, StageTails, StagedCopy, Tail};
 use epochfs_replication::{TailTransfer, select_coordinator};
-use epochfs_runtime::{Backoff, Batcher, record_coverage};
+use epochfs_runtime::{Backoff, Batcher, record_coverage, spawn};
 use epochfs_types::{GroupIndex, Revision, Version};
 use futures::StreamExt;
 use futures::future::{join_all, select};
@@ -28,6 +28,9 @@ const TAIL_CHECK_INTERVAL: Duration = Duration::from_secs(30);
 
 /// Time after which a member that fails to stage is reported. A corrupt tail has another coordinator before that.
 const STAGING_TIMEOUT: Duration = TAIL_CHECK_INTERVAL.saturating_mul(3);
+
+/// Shortest time between two requests for activations.
+const ACTIVATION_INTERVAL: Duration = Duration::from_millis(5);
 
 /// A group with the revision of its proposal.
 type ProposalKey = (GroupIndex, Revision);
@@ -215,10 +218,12 @@ impl Coordinator {
         self.activations.submit(activation, move |activations| coordinator.clone().send_activations(activations));
     }
 
+    /// Does not wait for the reply. The leader commits a request together with the later ones, in one epoch.
     async fn send_activations(self: Arc<Self>, activations: Vec<Activation>) -> Vec<()> {
         let request = ActivateProposals { coordinator: self.node.identity, activations };
         // The call fails only for reasons that also stop the map follower, and with it the server.
-        let _ = self.node.map_service.call_leader(&request, CALL_TIMEOUT).await;
+        spawn(async move { _ = self.node.map_service.call_leader(&request, CALL_TIMEOUT).await });
+        sleep(ACTIVATION_INTERVAL).await;
         Vec::new()
     }
 }
