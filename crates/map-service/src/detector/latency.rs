@@ -6,16 +6,16 @@
 //! A large pool needs longer evidence. At any time, one of its servers is briefly slow; a verdict interrupts all clients;
 //! and they have spares for their fragments meanwhile. See `journal/design/congestion.md`.
 //!
-//! A server that waits for its link or its processors needs the longest evidence. In an overloaded pool, the peak rate is
-//! out of every server's reach, so only the others' present rate counts.
+//! An overloaded server needs the longest evidence, unless it gets almost no processor time. In an overloaded pool, the
+//! peak rate is out of every server's reach, so only the others' present rate counts.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use epochfs_protocol::map::Heartbeat;
 use epochfs_types::{REPLICA_COUNT, ServerId};
 
-use super::overload::is_pool_overloaded;
+use super::overload::{Bottleneck, is_pool_overloaded};
 use crate::state::{Liveness, MapState};
 
 /// Servers are compared in windows of this length.
@@ -30,6 +30,8 @@ const MIN_OUTLIER_LATENCY: Duration = Duration::from_millis(100);
 /// The evidence must last once as long again for each of this many servers, up to [`MAX_POOL_FACTOR`] times.
 const SERVERS_PER_POOL_FACTOR: usize = 12;
 const MAX_POOL_FACTOR: usize = 5;
+/// The rate of a server that waits for its processors counts this many times.
+const STARVED_RATE_FACTOR: u64 = 2;
 
 /// A server's counters at the time of a heartbeat.
 #[derive(Clone, Copy)]
@@ -78,18 +80,18 @@ impl Latencies {
     pub fn find_slow_servers(
         &mut self,
         state: &MapState,
-        overloaded_ids: &BTreeSet<ServerId>,
+        bottlenecks: &BTreeMap<ServerId, Bottleneck>,
         now: Duration,
     ) -> Vec<ServerId> {
         if now - self.window_start >= WINDOW {
             self.window_start = now;
-            self.score_outliers(state, overloaded_ids);
+            self.score_outliers(state, bottlenecks);
         }
         self.scores.retain(|server_id, score| *score > 0 && is_healthy_member(state, server_id));
         self.scores.iter().filter(|(_, score)| **score >= SLOW_SCORE).map(|(server_id, _)| *server_id).collect()
     }
 
-    fn score_outliers(&mut self, state: &MapState, overloaded_ids: &BTreeSet<ServerId>) {
+    fn score_outliers(&mut self, state: &MapState, bottlenecks: &BTreeMap<ServerId, Bottleneck>) {
         let (latencies, rates) = (self.take_latencies(), self.take_rates(state));
         // At the end of a checkpoint, only the slow server may have writes left.
         if latencies.len() >= REPLICA_COUNT {
@@ -101,14 +103,22 @@ impl Latencies {
         self.pool_rates.resize(pool_factor, 0);
         self.peak_rate = self.pool_rates.iter().copied().min().unwrap_or(0).max(self.peak_rate);
         let Some(threshold) = self.pool_latency.map(|latency| latency.saturating_mul(OUTLIER_FACTOR)) else { return };
-        let has_peak_rate = !is_pool_overloaded(overloaded_ids.len(), state.map.servers.len());
+        let has_peak_rate = !is_pool_overloaded(bottlenecks.len(), state.map.servers.len());
         let peak_rate = if has_peak_rate { self.peak_rate } else { 0 };
         for (server_id, latency) in latencies {
             let Some(rates) = rates.get(&server_id) else { continue };
             let is_outlier = latency >= threshold.max(MIN_OUTLIER_LATENCY);
             let score = self.scores.entry(server_id).or_default();
-            *score = match get_outlier_score(rates.total, pool_rate, peak_rate).filter(|_| is_outlier) {
-                Some(_) if overloaded_ids.contains(&server_id) => (*score + 1).min(SLOW_SCORE),
+            let get_score = |rate| get_outlier_score(rate, pool_rate, peak_rate);
+            let increase =
+                get_score(rates.total).filter(|_| is_outlier).map(|increase| match bottlenecks.get(&server_id) {
+                    None => increase,
+                    Some(Bottleneck::Processors) => {
+                        get_score(rates.total.saturating_mul(STARVED_RATE_FACTOR)).unwrap_or(1)
+                    }
+                    Some(Bottleneck::Network) => 1,
+                });
+            *score = match increase {
                 Some(increase) => (*score + increase.div_ceil(pool_factor as u32)).min(SLOW_SCORE),
                 None => score.saturating_sub(RECOVERY_SCORE),
             };

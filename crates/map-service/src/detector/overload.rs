@@ -21,13 +21,22 @@ const OVERLOAD_MEMORY: Duration = Duration::from_secs(3);
 const SERVERS_PER_OVERLOADED_SERVER: usize = 4;
 const MIN_OVERLOADED_COUNT: usize = 3;
 
+/// What an overloaded server waits for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Bottleneck {
+    Network,
+    /// Its connections then stall too, so this outranks the network.
+    Processors,
+}
+
 /// One server's recent reports of [`Congestion`].
 #[derive(Default)]
 pub struct Overload {
     /// The time of the last report of saturation.
     pub saturation_time: Option<Duration>,
-    /// The time of the last report of saturation or of a delay.
+    /// The times of the last report of saturation or of any delay, and of a wait for a thread.
     report_time: Option<Duration>,
+    starvation_time: Option<Duration>,
     scheduling_delays: Jitter,
     reply_delays: Jitter,
 }
@@ -45,12 +54,18 @@ impl Overload {
         if is_saturated || delay >= MIN_OVERLOAD_DELAY {
             self.report_time = Some(now);
         }
+        if scheduling_delay >= MIN_OVERLOAD_DELAY {
+            self.starvation_time = Some(now);
+        }
         self.scheduling_delays.record_lateness(scheduling_delay, now);
         self.reply_delays.record_lateness(reply_delay, now);
     }
 
-    pub fn is_present(&self, now: Duration) -> bool {
-        self.report_time.is_some_and(|time| now - time < OVERLOAD_MEMORY)
+    /// Returns `None` unless the server is overloaded.
+    pub fn find_bottleneck(&self, now: Duration) -> Option<Bottleneck> {
+        let is_recent = |time: Option<Duration>| time.is_some_and(|time| now - time < OVERLOAD_MEMORY);
+        let bottleneck = if is_recent(self.starvation_time) { Bottleneck::Processors } else { Bottleneck::Network };
+        is_recent(self.report_time).then_some(bottleneck)
     }
 
     /// Returns the time for which a lack of processor time can explain that local work does not complete.
