@@ -21,11 +21,13 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::StorageClient;
 use crate::channel_state::{ChannelState, RequestStage};
-use crate::client::{Destination, REPLY_TIMEOUT};
+use crate::client::Destination;
 use crate::error::Failure;
 use crate::link::LinkCall;
 use crate::link_monitor::LinkMonitor;
 use crate::load::{ChannelKind, ChannelReservation, ServerLoad};
+use crate::overload::PoolWaits;
+use crate::retry_budget::RetryBudget;
 use crate::routing::Routing;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
@@ -40,18 +42,19 @@ const USAGE_MEMORY: Duration = Duration::from_secs(10);
 /// A client retires at most one connection of each kind in a time that doubles between these, until that has helped.
 const MIN_RETIREMENT_INTERVAL: Duration = Duration::from_millis(200);
 const MAX_RETIREMENT_INTERVAL: Duration = Duration::from_millis(3200);
-/// Trials may repeat one in this many of the payload bytes that were answered.
-const TRIAL_CREDIT_DIVISOR: u64 = 64;
-const MAX_TRIAL_CREDIT_BYTES: u64 = 1 << 20;
-/// While a client waits only for retired connections and gets no reply, each check adds this credit, without a limit.
+/// What a new connection takes from the retry budget, for its handshake and its slow start.
+const CONNECTION_COST_BYTES: u64 = 256 << 10;
+/// While a client waits only for retired connections and gets no reply, each check lets trials repeat these further bytes, without a limit.
 const STALLED_CREDIT_BYTES: u64 = 128 << 10;
 /// Time without the reply to a read, after which later reads use a new connection.
 const SLOW_READ_TIME: Duration = Duration::from_secs(2);
 
 /// The channels of one client.
 pub(crate) struct ChannelMonitor {
-    routing: Arc<Routing>,
+    pub routing: Arc<Routing>,
     links: Arc<LinkMonitor>,
+    pub retry_budget: Mutex<RetryBudget>,
+    pub pool_waits: Mutex<PoolWaits>,
     loads: Mutex<BTreeMap<ServerId, Arc<ServerLoad>>>,
     /// Is signalled when a channel may have begun to need checks. An idle client has no timer.
     backlog_grew: Notify,
@@ -62,43 +65,36 @@ pub(crate) struct ChannelMonitor {
 
 type Loads = [(ServerId, Arc<ServerLoad>)];
 
-/// The payload bytes that trials may repeat.
-struct TrialCredit {
-    earned_bytes: u64,
-    stalled_bytes: u64,
-}
-
-impl TrialCredit {
-    const FULL: Self = Self { earned_bytes: MAX_TRIAL_CREDIT_BYTES, stalled_bytes: 0 };
-
-    fn add_bytes(&mut self, answered_bytes: u64, loads: &Loads) {
-        self.earned_bytes = MAX_TRIAL_CREDIT_BYTES.min(self.earned_bytes + answered_bytes / TRIAL_CREDIT_DIVISOR);
-        let is_stalled = answered_bytes == 0 && !loads.iter().any(|(_, load)| load.has_current_payload());
-        self.stalled_bytes = if is_stalled { self.stalled_bytes + STALLED_CREDIT_BYTES } else { 0 };
-    }
-
-    fn spend_bytes(&mut self, byte_count: u64) {
-        self.stalled_bytes -= byte_count.saturating_sub(self.earned_bytes);
-        self.earned_bytes = self.earned_bytes.saturating_sub(byte_count);
-    }
-}
-
 impl ChannelMonitor {
     pub fn new(routing: Arc<Routing>, links: Arc<LinkMonitor>) -> Self {
-        let (loads, backlog_grew, answered_bytes, last_read_retirement_time) = Default::default();
-        Self { routing, links, loads, backlog_grew, answered_bytes, last_read_retirement_time }
+        let (pool_waits, loads, backlog_grew, answered_bytes, last_read_retirement_time) = Default::default();
+        let retry_budget = Mutex::new(RetryBudget::new(Instant::now()));
+        Self {
+            routing,
+            links,
+            retry_budget,
+            pool_waits,
+            loads,
+            backlog_grew,
+            answered_bytes,
+            last_read_retirement_time,
+        }
     }
 
     pub fn get_load(&self, server_id: ServerId) -> Arc<ServerLoad> {
         self.loads.lock().entry(server_id).or_default().clone()
     }
 
+    pub fn list_loads(&self) -> Vec<(ServerId, Arc<ServerLoad>)> {
+        Vec::from_iter(self.loads.lock().clone())
+    }
+
     pub async fn run_checks(self: Arc<Self>) {
         let mut kinds =
             [ChannelKind::Write, ChannelKind::Put].map(|kind| (kind, Instant::now(), MIN_RETIREMENT_INTERVAL));
-        let mut credit = TrialCredit::FULL;
+        let mut stalled_bytes = 0;
         loop {
-            let mut loads = Vec::from_iter(self.loads.lock().clone());
+            let mut loads = self.list_loads();
             if !loads.iter().any(|(_, load)| load.needs_checks()) {
                 self.backlog_grew.notified().await;
             }
@@ -108,10 +104,13 @@ impl ChannelMonitor {
             let is_client_busy = check_time.elapsed() > MAX_CHECK_DELAY;
             // A relay's connection carries the requests for several servers.
             loads.retain(|(server_id, _)| self.links.get_link(*server_id).get_relay_id().is_none());
-            credit.add_bytes(self.answered_bytes.swap(0, Relaxed), &loads);
+            let answered_bytes = self.answered_bytes.swap(0, Relaxed);
+            self.retry_budget.lock().record_answer(answered_bytes);
+            let is_stalled = answered_bytes == 0 && !loads.iter().any(|(_, load)| load.has_current_payload());
+            stalled_bytes = if is_stalled { stalled_bytes + STALLED_CREDIT_BYTES } else { 0 };
             let now = Instant::now();
             for (kind, next_retirement_time, interval) in &mut kinds {
-                let has_helped = has_retired_request && repeat_requests(&loads, *kind, &mut credit, now);
+                let has_helped = has_retired_request && self.repeat_requests(&loads, *kind, &mut stalled_bytes, now);
                 if has_helped || now >= *next_retirement_time + MAX_RETIREMENT_INTERVAL {
                     *interval = MIN_RETIREMENT_INTERVAL;
                 }
@@ -138,6 +137,7 @@ impl ChannelMonitor {
                 && reservation.is_in_current_backlog()
                 && !self.routing.is_channel_queued(server_id, reservation.channel_index)
                 && self.links.get_link(server_id).get_relay_id().is_none()
+                && self.try_bypass_server((server_id, ChannelKind::Read), CONNECTION_COST_BYTES)
             {
                 self.retire_connection(server_id, reservation.channel_index, now);
                 *last_time = Some(now);
@@ -175,23 +175,26 @@ impl ChannelMonitor {
             state.retire_connection(now);
         });
     }
-}
 
-/// Returns whether a retired connection was overtaken.
-fn repeat_requests(loads: &Loads, kind: ChannelKind, credit: &mut TrialCredit, now: Instant) -> bool {
-    let mut is_overtaken = false;
-    let mut update_channel = |state: &mut ChannelState| {
-        if state.repeat_overtaken_requests(now) {
-            record_coverage("channel: connection overtaken");
-            (*credit, is_overtaken) = (TrialCredit::FULL, true);
-        } else {
-            credit.spend_bytes(state.start_trial(credit.earned_bytes + credit.stalled_bytes));
+    /// Returns whether a retired connection was overtaken. Trials take `stalled_bytes` once the budget is spent.
+    fn repeat_requests(&self, loads: &Loads, kind: ChannelKind, stalled_bytes: &mut u64, now: Instant) -> bool {
+        let (mut is_overtaken, budget) = (false, &mut *self.retry_budget.lock());
+        let mut update_channel = |state: &mut ChannelState| {
+            if state.repeat_overtaken_requests(now) {
+                record_coverage("channel: connection overtaken");
+                (*budget, *stalled_bytes, is_overtaken) = (RetryBudget::new(now), 0, true);
+            } else {
+                let available_bytes = budget.get_available_bytes(now);
+                let trial_bytes = state.start_trial(available_bytes + *stalled_bytes);
+                budget.try_spend(trial_bytes.min(available_bytes), now);
+                *stalled_bytes -= trial_bytes.saturating_sub(available_bytes);
+            }
+        };
+        for (_, load) in loads {
+            kind.get_channels().for_each(|channel_index| load.update_channel(channel_index, &mut update_channel));
         }
-    };
-    for (_, load) in loads {
-        kind.get_channels().for_each(|channel_index| load.update_channel(channel_index, &mut update_channel));
+        is_overtaken
     }
-    is_overtaken
 }
 
 impl StorageClient {
@@ -227,11 +230,10 @@ impl StorageClient {
                     original_call = Some(call);
                     break;
                 }
-                let original_reply =
-                    original_call.as_mut().map(|call| Box::pin(self.receive_reply(call, REPLY_TIMEOUT)));
+                let original_reply = original_call.as_mut().map(|call| Box::pin(self.receive_queued_reply(call)));
                 tokio::select! {
                     biased;
-                    result = self.receive_reply(&mut call, REPLY_TIMEOUT) => {
+                    result = self.receive_queued_reply(&mut call) => {
                         reservation.is_answered = !matches!(result, Err(Failure::Transport(_)));
                         let response = result?.response;
                         monitor.answered_bytes.fetch_add(payload_bytes, Relaxed);

@@ -24,6 +24,8 @@ const MIN_RETIREMENT_INTERVAL: Duration = Duration::from_secs(1);
 const OVERTAKING_GRACE_TIME: Duration = Duration::from_millis(10);
 /// A channel without requests for this long forgets that its server was silent.
 const SILENCE_MEMORY: Duration = Duration::from_secs(1);
+/// Time for which a channel remembers how long an answered request has waited.
+const WAIT_MEMORY: Duration = Duration::from_secs(10);
 
 /// The steps that apply to one request, in their order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -53,6 +55,8 @@ pub(crate) struct ChannelState {
     backlog_bytes: u64,
     last_removal_time: Option<Instant>,
     silence_start_time: Option<Instant>,
+    /// The longest recent wait for a reply, and the time of that reply.
+    longest_wait: Option<(Duration, Instant)>,
     /// A time since which the channel has had a backlog, and the bytes that were answered since then.
     sample: (Instant, u64),
     /// Requests below its end were started on a retired connection, and those within it must be repeated.
@@ -73,6 +77,7 @@ impl ChannelState {
             backlog_bytes: 0,
             last_removal_time: None,
             silence_start_time: None,
+            longest_wait: None,
             sample: (now, 0),
             repeated_indexes: 0..0,
             retirement_time: None,
@@ -93,6 +98,20 @@ impl ChannelState {
     /// Returns the time since which requests have waited without any reply.
     pub fn get_silence_start_time(&self) -> Option<Instant> {
         self.silence_start_time.filter(|_| !self.requests.is_empty())
+    }
+
+    /// Returns the longest wait of the present and the recently answered requests, if there are any.
+    pub fn get_wait(&self, now: Instant) -> Option<Duration> {
+        self.get_present_wait(now).max(self.get_answered_wait(now))
+    }
+
+    /// Returns the wait of the oldest unanswered request.
+    pub fn get_present_wait(&self, now: Instant) -> Option<Duration> {
+        self.requests.values().next().map(|(_, start_time)| now - *start_time)
+    }
+
+    fn get_answered_wait(&self, now: Instant) -> Option<Duration> {
+        self.longest_wait.filter(|(_, time)| now < *time + WAIT_MEMORY).map(|(wait, _)| wait)
     }
 
     pub fn get_repeated_indexes(&self) -> Range<u64> {
@@ -136,6 +155,10 @@ impl ChannelState {
             return;
         }
         self.silence_start_time = (!self.requests.is_empty()).then_some(now);
+        // A wait is forgotten after its own length, once there are newer replies.
+        if self.longest_wait.is_none_or(|(wait, time)| now - start_time >= wait || now >= time + wait) {
+            self.longest_wait = Some((now - start_time, now));
+        }
         self.sample.1 += byte_count;
         if index < self.repeated_indexes.end {
             (self.retired_reply_time, self.overtaking_time) = (Some(now), None);

@@ -43,6 +43,8 @@ const LATE_LINK_COUNT: usize = 3;
 /// The congestion delay is this multiple of the lateness that those links have reached, up to a limit.
 const CONGESTION_FACTOR: u32 = 4;
 const MAX_CONGESTION_DELAY: Duration = Duration::from_secs(10);
+/// Further time for the direct probe of a server whose link is saturated, and loses packets of new connections.
+const SATURATED_PROBE_TIME: Duration = Duration::from_secs(8);
 /// Upper limit of the relays that one check tries.
 const MAX_RELAY_CANDIDATE_COUNT: usize = 3;
 /// Larger than a jumbo frame, and too small to wait for a server's receive budget.
@@ -70,7 +72,7 @@ impl LinkMonitor {
     }
 
     /// Returns the further time for which a silence is normal, because several links have had late replies.
-    pub fn get_congestion_delay(&self) -> Duration {
+    fn get_congestion_delay(&self) -> Duration {
         *self.congestion_delay.lock()
     }
 
@@ -168,6 +170,9 @@ impl LinkMonitor {
             Path::Direct
         };
         let probe_by_relay = async {
+            if current_relay_id.is_none() && self.routing.is_saturated(server_id) {
+                sleep(SATURATED_PROBE_TIME).await;
+            }
             sleep(PROBE_INTERVAL).await;
             let extension = channel.get_timeout_extension();
             sleep(extension).await;

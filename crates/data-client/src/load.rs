@@ -147,6 +147,16 @@ impl ServerLoad {
         self.channels.lock()[usize::from(ChannelKind::Put.get_channels().start)].get_silence_start_time()
     }
 
+    /// Returns the longest wait of the present and the recently answered requests of `kind`, if there are any.
+    pub fn get_wait(&self, kind: ChannelKind, now: Instant) -> Option<Duration> {
+        self.channels.lock()[usize::from(kind.get_channels().start)].get_wait(now)
+    }
+
+    /// Returns the wait of the oldest unanswered request of `kind`.
+    pub fn get_present_wait(&self, kind: ChannelKind, now: Instant) -> Option<Duration> {
+        self.channels.lock()[usize::from(kind.get_channels().start)].get_present_wait(now)
+    }
+
     /// Returns the window of puts, or for any other `kind` that of writes.
     pub fn get_window(&self, kind: ChannelKind) -> &PayloadWindow {
         if matches!(kind, ChannelKind::Put) { &self.put_window } else { &self.write_window }

@@ -1,7 +1,5 @@
 //! What the servers report about their queues. A client waits for a busy server instead of avoiding it.
 
-use std::time::Duration;
-
 use epochfs_transport::{Channel, QueueReport};
 use epochfs_types::{PARITY_COUNT, ServerId};
 use tokio::sync::OwnedSemaphorePermit;
@@ -10,9 +8,6 @@ use tokio::time::Instant;
 use crate::StorageClient;
 use crate::load::{CHANNEL_COUNT, ChannelKind};
 use crate::routing::Routing;
-
-/// Time for which an overloaded holder can fail to report, before writes without a spare are replicated.
-const LATE_REPORT_TIME: Duration = Duration::from_secs(2);
 
 fn is_handshaking(channel: &Channel) -> bool {
     !channel.get_timeout_extension().is_zero()
@@ -37,6 +32,16 @@ impl Routing {
     pub fn is_channel_queued(&self, server_id: ServerId, channel_index: u8) -> bool {
         self.find_channel(server_id, channel_index)
             .is_some_and(|channel| channel.find_queue_deadline().is_some() || is_handshaking(&channel))
+    }
+
+    /// See [`Channel::get_progress_time`].
+    pub fn get_progress_time(&self, server_id: ServerId, channel_index: u8) -> Option<Instant> {
+        self.find_channel(server_id, channel_index)?.get_progress_time()
+    }
+
+    /// Returns whether the server has recently reported that payloads wait for its link.
+    pub fn is_saturated(&self, server_id: ServerId) -> bool {
+        self.iter_channels(server_id).any(|channel| channel.is_peer_saturated())
     }
 
     fn iter_channels(&self, server_id: ServerId) -> impl Iterator<Item = Channel> {
@@ -77,16 +82,5 @@ impl StorageClient {
         let find_grant_bytes =
             || self.shared.routing.find_queue_report(server_id, [kind.get_channels().start])?.grant_bytes;
         self.get_load(server_id).get_window(kind).acquire_permit(byte_count, find_grant_bytes).await
-    }
-
-    /// Returns the time at which a put that `holder_id` has not answered by `deadline` makes its write replicated.
-    ///
-    /// Three copies would add to the load of a holder or a network that is merely busy, so the write waits for those.
-    pub(crate) fn extend_put_deadline(&self, holder_id: ServerId, deadline: Instant) -> Instant {
-        let Some(channel) = self.shared.routing.find_channel(holder_id, ChannelKind::Put.get_channels().start) else {
-            return deadline;
-        };
-        let report_deadline = channel.get_advance_expiry_time().map_or(deadline, |time| time + LATE_REPORT_TIME);
-        report_deadline.max(deadline + channel.get_timeout_extension()) + self.shared.links.get_congestion_delay()
     }
 }

@@ -26,13 +26,14 @@ pub use self::decoding::{FragmentSource, concatenate_chunks, decode_ranges};
 pub(crate) use self::history::FragmentReadHistory;
 pub use self::locations::CodedLocations;
 use self::selection::{Piece, Selection};
-use crate::client::{Destination, REPLY_TIMEOUT, create_backoff};
+use crate::client::{Destination, create_backoff};
 use crate::error::Failure;
 use crate::link::LinkCall;
 use crate::load::{ChannelKind, ChannelReservation};
 use crate::{CodedReadError, DataError, StorageClient};
 
-/// A read without a reply for this long is also sent to the next member, once it has the client's `hedge_turn`.
+/// A read without a reply for this long is also sent to the next member, once it has the client's `hedge_turn`,
+/// unless the whole pool is that busy.
 const HEDGE_DELAY: Duration = Duration::from_secs(1);
 /// Number of rounds over all members that must find no valid copy before a read fails.
 const MAX_UNREADABLE_ROUND_COUNT: u32 = 3;
@@ -240,17 +241,26 @@ impl StorageClient {
     ) -> Result<Selection, RoundFailure> {
         let mut candidates = self.rank_members(map, route);
         let mut attempts = FuturesUnordered::new();
-        let (mut failed_outcome, mut hedge_turn) = (None, None);
+        let (mut failed_outcome, mut hedge_turn, mut awaited_ids) = (None, None, Vec::new());
         loop {
             if let Some((server_id, may_redirect)) = candidates.pop_front() {
                 let attempt = self.read_from_member(Destination { map, server_id }, target, may_redirect);
                 attempts.push(async move { (server_id, may_redirect, attempt.await) });
+                awaited_ids.push(server_id);
             }
             let wait_for_hedge = async {
                 sleep(HEDGE_DELAY).await;
                 hedge_turn.take();
-                if !candidates.is_empty() {
-                    hedge_turn = Some(self.shared.hedge_turn.lock().await);
+                while !candidates.is_empty() {
+                    let turn = self.shared.hedge_turn.lock().await;
+                    let may_bypass =
+                        |id: &ServerId| self.shared.channels.try_bypass_server((*id, ChannelKind::Read), target.length);
+                    if awaited_ids.last().is_none_or(may_bypass) {
+                        hedge_turn = Some(turn);
+                        break;
+                    }
+                    drop(turn);
+                    sleep(HEDGE_DELAY).await;
                 }
             };
             let result = tokio::select! {
@@ -265,6 +275,7 @@ impl StorageClient {
                 Err(_) if !candidates.is_empty() || failed_outcome.is_none() => continue,
                 Ok(None) | Err(_) => return Err(failed_outcome.unwrap_or(RoundFailure::Unavailable)),
             };
+            awaited_ids.retain(|id| *id != server_id);
             failure.check_retryable().map_err(RoundFailure::Permanent)?;
             match failure {
                 Failure::Refused(Refusal::StaleEpoch { .. }) => return Err(RoundFailure::Unavailable),
@@ -303,10 +314,10 @@ impl StorageClient {
             observed_size,
         };
         let load = self.get_load(destination.server_id);
-        let reservation = load.reserve_channel(ChannelKind::Read, length);
+        let mut reservation = load.reserve_channel(ChannelKind::Read, length);
         let mut call = self.start_read_call(destination, &reservation, &request)?;
         let Reply { response, payload } =
-            self.receive_read_reply(destination.server_id, &reservation, &mut call).await?;
+            self.receive_read_reply(destination.server_id, &mut reservation, &mut call).await?;
         load.record_backfill_state(response.is_backfilling);
         if omit_payload {
             return Ok(Selection { response, pieces: Vec::new() });
@@ -321,14 +332,18 @@ impl StorageClient {
     async fn receive_read_reply<T, M: Relayable<Response = Result<T, Refusal>>>(
         &self,
         server_id: ServerId,
-        reservation: &ChannelReservation,
+        reservation: &mut ChannelReservation,
         call: &mut LinkCall<M>,
     ) -> Result<Reply<T>, Failure> {
-        tokio::select! {
+        call.cancel_on_drop();
+        let result = tokio::select! {
             biased;
-            reply = self.receive_reply(call, REPLY_TIMEOUT) => reply,
+            reply = self.receive_queued_reply(call) => reply,
             never = self.shared.channels.monitor_read(server_id, reservation) => match never {},
-        }
+        };
+        // A reply without a payload passes the queues, so its wait says nothing about them.
+        reservation.is_answered = result.as_ref().is_ok_and(|reply| !reply.payload.is_empty());
+        result.inspect(|reply| self.shared.channels.retry_budget.lock().record_answer(reply.payload.len() as u64))
     }
 
     fn start_read_call<M: Relayable>(

@@ -32,7 +32,7 @@ use self::deadlines::{ServerClocks, Withdrawal};
 use self::ordering::{Footprint, WriteOrder};
 pub use self::range_lock::RangeLock;
 use self::retry::{Retry, RetryState};
-use crate::client::{Destination, REPLY_TIMEOUT, create_backoff};
+use crate::client::{Destination, create_backoff};
 use crate::error::Failure;
 use crate::load::ChannelKind;
 use crate::routing::get_route;
@@ -473,7 +473,7 @@ impl<O: FnMut(WriteEvent)> WriteTask<'_, O> {
             shared.clocks.record_acknowledgement(server_id);
         }
         while stage != WriteStage::Saved {
-            stage = client.receive_reply(&mut call, REPLY_TIMEOUT).await?.response;
+            stage = client.receive_queued_reply(&mut call).await?.response;
         }
         Ok(())
     }

@@ -85,6 +85,8 @@ pub enum Safeguard {
     CommitFence,
     /// A client waits for a server that reports its queue, and opens no other connection to it.
     QueueReport,
+    /// A large payload waits in its sender until the server's link has room for it.
+    LinkScheduling,
     /// A server keeps sending heartbeats while the reply to one is late.
     PipelinedHeartbeats,
     /// The map leader waits longer for activations after each epoch that has left proposals open.

@@ -36,7 +36,7 @@ pub use host::{Host, get_boot_time, get_initial_version, get_oldest_running_vers
 pub use identity_record::IdentityRecord;
 #[cfg(feature = "simulation")]
 pub use memory_disk::{DiskFaults, MemoryDisk};
-pub use network::{Listener, Stream, connect, connect_on_path, listen};
+pub use network::{Listener, SendQueue, Stream, connect, connect_on_path, listen};
 pub use network_path::NetworkPath;
 pub use polling::{CONTENTION_PAUSE, expect_more_events, yield_idle_core};
 pub use read_threads::{get_read_executor, start_detached_task, start_task};

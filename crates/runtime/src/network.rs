@@ -38,6 +38,15 @@ const NEXT_ADDRESS_DELAY: Duration = Duration::from_millis(250);
 /// Incoming connections leave this fraction of the file descriptor limit to files and outgoing connections.
 const RESERVED_DESCRIPTOR_DIVISOR: u64 = 8;
 
+/// The written bytes that a stream's kernel still holds.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct SendQueue {
+    /// Includes the unsent bytes.
+    pub unacknowledged_bytes: u64,
+    /// They wait for the peer's window or for congestion control.
+    pub unsent_bytes: u64,
+}
+
 /// A reliable, ordered, bidirectional byte stream.
 pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {
     /// Like `poll_write_vectored`, but may send the memory without copying it.
@@ -63,6 +72,11 @@ pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {
     /// Sets whether the kernel probes the peer every second while it receives nothing.
     fn set_frequent_probes(&self, _is_enabled: bool) {}
 
+    /// Returns the written bytes that have not reached the peer's kernel.
+    fn get_send_queue(&self) -> SendQueue {
+        SendQueue::default()
+    }
+
     /// Returns whether the peer's kernel has not acknowledged a retransmission or a probe.
     fn has_unanswered_retry(&self) -> bool {
         false
@@ -83,6 +97,17 @@ impl Stream for TcpStream {
     fn set_frequent_probes(&self, is_enabled: bool) {
         // It fails only for a broken connection, which its next read reports.
         SockRef::from(self).set_tcp_keepalive(&build_keepalive(is_enabled)).ok();
+    }
+
+    #[allow(unsafe_code)]
+    fn get_send_queue(&self) -> SendQueue {
+        let [unacknowledged_bytes, unsent_bytes] = [libc::TIOCOUTQ, libc::SIOCOUTQNSD as _].map(|request| {
+            let mut byte_count: libc::c_int = 0;
+            // SAFETY: the kernel writes one `c_int`.
+            unsafe { libc::ioctl(self.as_raw_fd(), request, &raw mut byte_count) };
+            byte_count as u64
+        });
+        SendQueue { unacknowledged_bytes, unsent_bytes }
     }
 
     #[allow(unsafe_code)]

@@ -29,6 +29,7 @@ pub const SAFEGUARDS: &[Safeguard] = &[
     Safeguard::DirectoryWatermark,
     Safeguard::SectorPadding,
     Safeguard::QueueReport,
+    Safeguard::LinkScheduling,
     Safeguard::PipelinedHeartbeats,
     Safeguard::ActivationBackoff,
     Safeguard::LoadReport,

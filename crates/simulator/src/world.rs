@@ -1,6 +1,7 @@
 //! Machines, their processes and the network between them. It knows nothing about epochfs.
 
 mod disk;
+mod link_queue;
 mod machine;
 mod network;
 mod process;

@@ -198,7 +198,7 @@ impl Holder {
         request: Request<ReadFragment>,
         responder: Responder<ReadFragment>,
     ) {
-        match self.read_fragment(&request.message, request.is_high_priority).await {
+        match self.read_fragment(&request.message, request.is_high_priority, &responder).await {
             Ok((checksums, data)) => responder.send_with_payload(&Ok(checksums), data.into()),
             Err(refusal) => responder.send(&Err(self.node.attach_delta(&request.message.fence, refusal))),
         }
@@ -208,14 +208,18 @@ impl Holder {
         &self,
         &ReadFragment { fence, key, offset, length, accepts_unverified }: &ReadFragment,
         is_high_priority: bool,
+        responder: &Responder<ReadFragment>,
     ) -> Result<(Checksums, Bytes), Refusal> {
         self.node.check_group_indexes(&[key.group])?;
         self.node.admit_request(&fence).await?;
         // The store reads whole blocks, and the reply keeps their buffer.
         let buffer_bytes = length.clamp(BLOCK_SIZE_BYTES as u32, MAX_EXTENT_BYTES as u32);
         let gate_request = GateRequest { is_high_priority, session_id: fence.session_id, bytes: buffer_bytes.into() };
-        let gate_permit = self.node.priority_gate.admit_read(gate_request).await;
-        let permit = self.read_budget.acquire_permit(fence.session_id, buffer_bytes).await;
+        let admission = async {
+            let gate_permit = self.node.priority_gate.admit_read(gate_request).await;
+            (gate_permit, self.read_budget.acquire_permit(fence.session_id, buffer_bytes).await)
+        };
+        let (gate_permit, permit) = responder.run_until_abandoned(admission).await.ok_or(Refusal::Unavailable)?;
         self.node.pacer.record_client_read(length.into());
         let (store, range) = (&self.node.groups.store, offset.into()..u64::from(offset) + u64::from(length));
         let result = if accepts_unverified && let Some(data) = store.read_unverified_part(&key, &range).await {

@@ -226,6 +226,8 @@ impl Server {
         routes.router.enable_queue_reports::<PutFragment>();
         routes.router.enable_queue_reports::<Read>();
         routes.router.enable_queue_reports::<ReadFragment>();
+        routes.router.enable_cancellation::<Read>();
+        routes.router.enable_cancellation::<ReadFragment>();
         routes.use_read_threads::<Read>();
         routes.use_read_threads::<RequestClaim>();
         routes.use_read_threads::<ReadFragment>();

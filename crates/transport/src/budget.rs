@@ -13,7 +13,7 @@ use tokio::time::Instant;
 use crate::liveness::Activity;
 
 /// A budget is advancing for this time after a release was noticed.
-const ADVANCE_MEMORY: Duration = Duration::from_secs(1);
+pub(crate) const ADVANCE_MEMORY: Duration = Duration::from_secs(1);
 
 /// Memory that connections acquire in first-in, first-out order.
 pub(crate) struct Budget {

@@ -1,6 +1,7 @@
 //! The calling side of a connection.
 
 mod path_monitor;
+mod send_credit;
 
 use std::convert::Infallible;
 use std::future::poll_fn;
@@ -21,6 +22,7 @@ use smallvec::SmallVec;
 use tokio::sync::{Notify, SetOnce};
 use tokio::time::Instant;
 
+use self::send_credit::{SendCredit, Step};
 use crate::endpoint::Settings;
 use crate::frame::{Frame, FrameKind, decode_body};
 use crate::liveness::{Activity, CHECK_INTERVAL, KEEPALIVE_INTERVAL, MAX_SILENT_CHECK_COUNT};
@@ -34,6 +36,8 @@ use crate::{Payload, TransportError, handshake, handshake_queue, tunnel};
 const MAX_HANDSHAKE_RETRY_COUNT: u32 = 8;
 const MIN_HANDSHAKE_BACKOFF: Duration = Duration::from_millis(500);
 const MAX_HANDSHAKE_BACKOFF: Duration = Duration::from_secs(4);
+/// A server's link counts as saturated for this time after its report.
+const SATURATION_MEMORY: Duration = Duration::from_secs(10);
 
 /// One reply to a call.
 #[derive(Debug)]
@@ -68,15 +72,29 @@ struct CallTable {
     report_interval: Duration,
     /// Until this time, a busy server need not have reported the present calls.
     first_report_deadline: Option<Instant>,
-    /// That of the last report of an advancing queue.
-    advance_expiry_time: Option<Instant>,
+    /// See [`Channel::get_progress_time`].
+    progress_time: Option<Instant>,
+    /// The time of the last report of a saturated link.
+    saturation_time: Option<Instant>,
     error: Option<TransportError>,
 }
 
 impl CallTable {
     /// Records that the server has closed a handshake for lack of time, which shows that it runs others.
     fn record_handshake_queue(&mut self, expiry_time: Instant) {
-        (self.first_report_deadline, self.advance_expiry_time) = (Some(expiry_time), Some(expiry_time));
+        (self.first_report_deadline, self.progress_time) = (Some(expiry_time), Some(Instant::now()));
+    }
+
+    fn record_report(&mut self, body: &ReportBody, sent_request_count: u64, now: Instant) {
+        if body.is_saturated {
+            self.saturation_time = Some(now);
+        }
+        if let Some(report) = body.accept(sent_request_count, now) {
+            (self.queue_report, self.report_interval) = (Some(report), body.interval.min(KEEPALIVE_INTERVAL));
+            if report.is_advancing {
+                self.progress_time = Some(now);
+            }
+        }
     }
 }
 
@@ -85,6 +103,7 @@ impl CallTable {
 struct ConnectionState {
     table: Mutex<CallTable>,
     outbox: Outbox,
+    credit: Mutex<SendCredit>,
     first_call_started: Notify,
     /// The same signal, for `monitor_path`.
     path_needed: Notify,
@@ -106,7 +125,7 @@ impl ConnectionState {
         table.calls.insert(call_id, CallState::default());
         table.unanswered_count += 1;
         if table.unanswered_count == 1 {
-            let deadline = Instant::now() + table.report_interval * 3 / 2;
+            let deadline = *table.progress_time.insert(Instant::now()) + table.report_interval * 3 / 2;
             table.report_interval /= 2;
             table.first_report_deadline = table.first_report_deadline.max(Some(deadline));
             self.first_call_started.notify_one();
@@ -127,9 +146,28 @@ impl ConnectionState {
         is_unsent
     }
 
-    fn abandon_call(&self, call_id: u64) {
-        self.remove_unsent_request(call_id);
-        self.table.lock().calls.remove(&call_id);
+    fn abandon_call(&self, call_id: u64, should_cancel: bool) {
+        let is_unsent = self.remove_unsent_request(call_id);
+        let call = self.table.lock().calls.remove(&call_id);
+        let is_unanswered = call.is_some_and(|call| call.replies.is_empty());
+        if should_cancel && !is_unsent && is_unanswered && self.version.get() >= Some(&FeatureVersion::V5) {
+            self.outbox.push_cancellation(call_id);
+        }
+    }
+
+    /// Returns the next frame that may be sent.
+    fn take_frame(&self, needs_grants: bool) -> Option<Frame> {
+        if let Some(call_id) = self.outbox.pop_cancellation() {
+            return Some(Frame::create_control(FrameKind::Cancellation, call_id));
+        }
+        let mut step = Step::SendFirstFrame;
+        let request = self.outbox.pop_if(|frames| {
+            if needs_grants {
+                step = self.credit.lock().choose_step(frames, Instant::now);
+            }
+            matches!(step, Step::SendFirstFrame)
+        });
+        if let Step::SendControlFrame(frame) = step { Some(frame) } else { request }
     }
 
     fn poll_reply(&self, call_id: u64, context: &Context<'_>) -> Poll<Result<ReceivedFrame, TransportError>> {
@@ -155,6 +193,7 @@ impl ConnectionState {
         let Some(call) = table.calls.get_mut(&call_id) else { return };
         call.replies.push(reply);
         let waker = call.waker.take();
+        table.progress_time = Some(Instant::now());
         drop(table);
         waker.into_iter().for_each(Waker::wake);
     }
@@ -177,22 +216,26 @@ impl ConnectionState {
             reader.wait_for_frame().await?;
             let header = reader.read_header().await?;
             let body = reader.read_body(&header).await?;
+            reader.activity.start_transfer();
             let payload = reader.read_payload(&header).await?.into_bytes();
+            reader.activity.end_transfer();
             match header.kind {
-                FrameKind::Request | FrameKind::HighPriorityRequest => {
+                FrameKind::Request
+                | FrameKind::HighPriorityRequest
+                | FrameKind::GrantRequest
+                | FrameKind::Cancellation => {
                     return Err(header.create_unexpected_kind_error());
+                }
+                FrameKind::Grant => {
+                    self.credit.lock().record_grant(header.call_id.get(), Instant::now());
+                    self.outbox.get_signal().notify_one();
                 }
                 FrameKind::KeepAlive => {
                     if let Ok(body) = decode_body::<ReportBody>(&body, version)
                         && is_safeguard_enabled(Safeguard::QueueReport)
-                        && let Some(report) = body.accept(self.outbox.count_sent_frames(), Instant::now())
                     {
-                        let table = &mut *self.table.lock();
-                        (table.queue_report, table.report_interval) =
-                            (Some(report), body.interval.min(KEEPALIVE_INTERVAL));
-                        if report.is_advancing {
-                            table.advance_expiry_time = Some(report.expiry_time);
-                        }
+                        let sent_request_count = self.outbox.count_sent_frames();
+                        self.table.lock().record_report(&body, sent_request_count, Instant::now());
                     }
                 }
                 kind => {
@@ -207,18 +250,27 @@ impl ConnectionState {
     /// Returns an error when the server, which sends keepalive frames while it has requests, has been silent too long.
     ///
     /// During the silence the kernel probes the peer of `socket`, so that a machine that has restarted resets it.
-    async fn detect_silence(&self, input: &Activity, socket: Option<Socket>) -> Result<Infallible, TransportError> {
+    async fn detect_silence(
+        &self,
+        [input, output]: [&Activity; 2],
+        socket: Option<Socket>,
+    ) -> Result<Infallible, TransportError> {
         let mut silent_check_count = 0;
         while silent_check_count < MAX_SILENT_CHECK_COUNT {
             while self.table.lock().unanswered_count == 0 {
                 silent_check_count = 0;
                 self.first_call_started.notified().await;
             }
-            let byte_count = input.get_byte_count();
+            let (byte_count, output_byte_count) = (input.get_byte_count(), output.get_byte_count());
             let probed_socket = socket.as_ref().filter(|_| silent_check_count > 0);
             probed_socket.inspect(|socket| socket.access_stream(|stream| stream.set_frequent_probes(true)));
             tokio::time::sleep(CHECK_INTERVAL).await;
             probed_socket.inspect(|socket| socket.access_stream(|stream| stream.set_frequent_probes(false)));
+            let is_advancing =
+                |activity: &Activity, count| activity.is_transferring() && activity.get_byte_count() > count;
+            if is_advancing(input, byte_count) || is_advancing(output, output_byte_count) {
+                self.table.lock().progress_time = Some(Instant::now());
+            }
             silent_check_count = if input.get_byte_count() == byte_count { silent_check_count + 1 } else { 0 };
         }
         record_coverage("transport_closed_silent_connection");
@@ -262,7 +314,8 @@ impl ConnectionState {
         writer.lends_payloads = true;
         let version = writer.version;
         self.version.set(version).expect("a connection has one handshake");
-        let input = reader.activity.clone();
+        let (input, output) = (reader.activity.clone(), writer.activity.clone());
+        let needs_grants = version >= FeatureVersion::V5 && is_safeguard_enabled(Safeguard::LinkScheduling);
         // The path monitor has the peer probed during every call.
         let unmonitored_socket = path.is_none().then(|| reader.get_socket().clone());
         let path_monitor = path.map(|path| Box::pin(self.monitor_path(path, reader.get_socket().clone(), &input)));
@@ -271,9 +324,9 @@ impl ConnectionState {
             () = settings.revocations.wait_until_revoked(peer_credential_id, Role::Server) => {
                 Err(TransportError::Disconnected)
             }
-            result = self.outbox.send_frames(&mut writer) => result,
+            result = self.outbox.send_frames(&mut writer, || self.take_frame(needs_grants)) => result,
             result = self.receive_replies(&mut reader, version) => result,
-            result = self.detect_silence(&input, unmonitored_socket) => result,
+            result = self.detect_silence([&input, &output], unmonitored_socket) => result,
             Some(error) = futures::future::OptionFuture::from(path_monitor) => Err(error),
         }
     }
@@ -327,7 +380,7 @@ impl Channel {
             frame.header.method_id = method_id.into();
             self.queue_request(frame, request)
         });
-        Call { state, method: PhantomData }
+        Call { state, cancels_on_drop: false, method: PhantomData }
     }
 
     /// Sends `request` without a payload, and returns the first reply.
@@ -396,9 +449,17 @@ impl Channel {
         deadline.filter(|deadline| table.error.is_none() && Instant::now() < *deadline)
     }
 
-    /// Returns the expiry time of the current connection's last report of an advancing queue, also if it has passed.
-    pub fn get_advance_expiry_time(&self) -> Option<Instant> {
-        self.0.connection.lock().as_ref()?.state.table.lock().advance_expiry_time
+    /// Returns the last time at which the current connection's calls began or advanced: by a reply, by bytes of a
+    /// payload, or by a report that the server finishes other work. A report of a queue that stands still is no progress.
+    pub fn get_progress_time(&self) -> Option<Instant> {
+        self.0.connection.lock().as_ref()?.state.table.lock().progress_time
+    }
+
+    /// Returns whether the server has recently reported on the current connection that payloads wait for its link.
+    pub fn is_peer_saturated(&self) -> bool {
+        let time =
+            self.0.connection.lock().as_ref().and_then(|connection| connection.state.table.lock().saturation_time);
+        time.is_some_and(|time| time.elapsed() < SATURATION_MEMORY)
     }
 
     fn queue_request(&self, mut frame: Frame, request: &impl Method) -> (Arc<Connection>, u64) {
@@ -433,6 +494,7 @@ impl Channel {
 pub struct Call<M> {
     /// The connection and the call ID, or the result of all further `receive_reply` calls.
     state: Result<(Arc<Connection>, u64), TransportError>,
+    cancels_on_drop: bool,
     method: PhantomData<fn() -> M>,
 }
 
@@ -442,6 +504,35 @@ impl<M: Method> Call<M> {
     /// After the final reply it returns [`TransportError::Abandoned`].
     pub async fn receive_reply(&mut self) -> Result<Reply<M::Response>, TransportError> {
         poll_fn(|context| self.poll_reply(context)).await
+    }
+
+    /// Like [`Self::receive_reply`], but it fails once `timeout` has passed since both this call and the last progress.
+    ///
+    /// See [`Channel::get_progress_time`].
+    pub async fn receive_reply_while_advancing(
+        &mut self,
+        timeout: Duration,
+    ) -> Result<Reply<M::Response>, TransportError> {
+        let mut deadline = Instant::now() + timeout;
+        loop {
+            if let Ok(result) = tokio::time::timeout_at(deadline, self.receive_reply()).await {
+                return result;
+            }
+            deadline = self.get_progress_time().map_or(deadline, |time| time + timeout);
+            if deadline <= Instant::now() {
+                return Err(TransportError::TimedOut);
+            }
+        }
+    }
+
+    /// Returns [`Channel::get_progress_time`] of this call's connection.
+    pub fn get_progress_time(&self) -> Option<Instant> {
+        self.state.as_ref().ok()?.0.state.table.lock().progress_time
+    }
+
+    /// Makes a drop before the reply tell the server. See [`crate::Router::enable_cancellation`].
+    pub fn cancel_on_drop(&mut self) {
+        self.cancels_on_drop = true;
     }
 
     /// Waits for the first reply or failure frame, and returns it undecoded. The call must then be dropped.
@@ -473,7 +564,7 @@ impl<M: Method> Call<M> {
 impl<M> Drop for Call<M> {
     fn drop(&mut self) {
         if let Ok((connection, call_id)) = &self.state {
-            connection.state.abandon_call(*call_id);
+            connection.state.abandon_call(*call_id, self.cancels_on_drop);
         }
     }
 }

@@ -13,8 +13,8 @@ use rustc_hash::FxHashMap;
 
 use crate::accept_backlog::AcceptBacklog;
 use crate::handshake::Hello;
+use crate::link::Link;
 use crate::revocation::Revocations;
-use crate::saturation::Saturation;
 use crate::{Channel, Credentials, Router, ServerOptions};
 
 /// Options of all connections of an [`Endpoint`].
@@ -41,7 +41,7 @@ pub(crate) struct Settings {
     /// For the address of each leader, that of the follower that has named it last.
     pub tunnel_routes: Arc<Mutex<FxHashMap<String, String>>>,
     pub accept_backlog: Arc<AcceptBacklog>,
-    pub saturation: Arc<Saturation>,
+    pub link: Arc<Link>,
 }
 
 impl Settings {
@@ -79,7 +79,7 @@ impl Endpoint {
             executor: None,
             tunnel_routes: Arc::default(),
             accept_backlog: Arc::default(),
-            saturation: Arc::default(),
+            link: Arc::default(),
         };
         Self { settings: Arc::new(settings), channels: Arc::default() }
     }
@@ -118,7 +118,7 @@ impl Endpoint {
 
     /// Returns whether payloads have recently waited for the network link of this server, in either direction.
     pub fn is_link_saturated(&self) -> bool {
-        self.settings.saturation.is_present()
+        self.settings.link.is_saturated()
     }
 
     /// Closes the incoming and outgoing connections of the peers that hold one of `ids`, and refuses new ones.

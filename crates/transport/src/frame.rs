@@ -2,13 +2,14 @@
 
 use bytes::Bytes;
 use epochfs_types::FeatureVersion;
-use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use zerocopy::little_endian::{U16, U32, U64};
 use zerocopy::{Immutable, IntoBytes, KnownLayout, TryFromBytes};
 
 use crate::TransportError;
+use crate::link_scheduler::Demand;
 use crate::queue_report::ReportBody;
 
 /// Upper limit of an encoded request or response.
@@ -76,6 +77,18 @@ pub(crate) enum FrameKind {
     KeepAlive = 5,
     /// A request whose payload does not wait for the memory of the others.
     HighPriorityRequest = 6,
+    /// Asks to send the next payloads. It has the method ID of the first. This and the later kinds need version 5.
+    GrantRequest = 7,
+    /// `call_id` is the total of the scheduled payload bytes that the caller may have sent.
+    Grant = 8,
+    /// The caller does not need the reply to `call_id` any more. It still gets a final frame.
+    Cancellation = 9,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct GrantRequestBody {
+    pub demand: Demand,
+    pub is_high_priority: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, TryFromBytes, IntoBytes, Immutable, KnownLayout)]
@@ -167,8 +180,18 @@ impl Frame {
         Self::encode(FrameKind::Failure, call_id, error, Payload::default()).expect("an error is a small message")
     }
 
-    pub fn create_keepalive(report: &ReportBody) -> Self {
-        Self::encode(FrameKind::KeepAlive, 0, report, Payload::default()).expect("a report is a small message")
+    /// Returns a frame without a body.
+    pub fn create_control(kind: FrameKind, call_id: u64) -> Self {
+        Self::from_body(kind, call_id, Vec::new(), Payload::default()).expect("the frame is empty")
+    }
+
+    pub fn create_grant_request(body: &GrantRequestBody) -> Self {
+        Self::encode(FrameKind::GrantRequest, 0, body, Payload::default()).expect("a demand is a small message")
+    }
+
+    pub fn create_keepalive(report: &ReportBody, version: FeatureVersion) -> Self {
+        let encode_report = || Self::encode(FrameKind::KeepAlive, 0, report, Payload::default());
+        version.run_with_encoding(encode_report).expect("a report is a small message")
     }
 
     /// Returns the memory that the frame holds while it is queued.

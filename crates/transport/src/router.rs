@@ -7,8 +7,10 @@ use bytes::Bytes;
 use epochfs_protocol::{Method, Role};
 use epochfs_runtime::Executor;
 use epochfs_types::{CredentialId, FeatureVersion};
+use futures::future::OptionFuture;
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::Serialize;
+use tokio::sync::SetOnce;
 
 use crate::forwarding::Forwarder;
 use crate::frame::{Frame, FrameKind, decode_body};
@@ -36,13 +38,15 @@ pub(crate) struct PendingRequest {
     /// The encoding of the request and its replies. For a forwarded request, it can be below the connection's.
     pub version: FeatureVersion,
     is_answered: bool,
+    /// Is set when the caller cancels the request. `None` if its method does not permit that.
+    cancellation: Option<Arc<SetOnce<()>>>,
 }
 
 impl PendingRequest {
     /// Takes over one request permit of `connection`.
     pub fn new(connection: Arc<IncomingConnection>, call_id: u64) -> Self {
         let (caller_credential_id, version) = (connection.peer_credential_id, connection.version);
-        Self { connection, call_id, caller_credential_id, version, is_answered: false }
+        Self { connection, call_id, caller_credential_id, version, is_answered: false, cancellation: None }
     }
 
     fn encode_reply(
@@ -57,6 +61,9 @@ impl PendingRequest {
     }
 
     pub fn send_reply(self, response: &impl Serialize, payload: Payload) {
+        if self.cancellation.as_ref().is_some_and(|cancellation| cancellation.initialized()) {
+            return;
+        }
         let frame = self.encode_reply(FrameKind::Reply, response, payload).map_err(|error| {
             tracing::error!(%error, response_type = std::any::type_name_of_val(response), "cannot send a reply");
             match error {
@@ -86,6 +93,9 @@ impl Drop for PendingRequest {
     fn drop(&mut self) {
         if !self.is_answered {
             self.connection.send_frame(Frame::create_failure(self.call_id, &TransportError::Abandoned));
+        }
+        if self.cancellation.is_some() {
+            self.connection.cancellations.lock().remove(&self.call_id);
         }
         self.connection.request_permits.add_permits(1);
     }
@@ -137,6 +147,17 @@ impl<M: Method> Responder<M> {
     pub async fn wait_closed(&self) {
         self.request.connection.wait_closed().await;
     }
+
+    /// Returns the result of `wait`, or `None` once the connection is closed or the caller has cancelled the request.
+    pub async fn run_until_abandoned<T>(&self, wait: impl Future<Output = T>) -> Option<T> {
+        let cancellation = self.request.cancellation.as_ref().map(|cancellation| cancellation.wait());
+        tokio::select! {
+            biased;
+            Some(()) = OptionFuture::from(cancellation) => None,
+            result = wait => Some(result),
+            () = self.wait_closed() => None,
+        }
+    }
 }
 
 /// The message of the request is the undecoded body.
@@ -152,6 +173,7 @@ pub struct Router {
     handlers: FxHashMap<u16, Handler>,
     client_method_ids: FxHashSet<u16>,
     reported_method_ids: FxHashSet<u16>,
+    cancellable_method_ids: FxHashSet<u16>,
     executors: FxHashMap<u16, ExecutorChoice>,
     default_executor: Option<ExecutorChoice>,
     method_filter: Option<MethodFilter>,
@@ -233,6 +255,13 @@ impl Router {
         self.reported_method_ids.insert(M::ID);
     }
 
+    /// Lets callers cancel `M`, which must have no effects. See [`crate::Call::cancel_on_drop`].
+    ///
+    /// The reply to a cancelled request is discarded, and [`Responder::run_until_abandoned`] ends its waits.
+    pub fn enable_cancellation<M: Method>(&mut self) {
+        self.cancellable_method_ids.insert(M::ID);
+    }
+
     pub(crate) fn has_queue_reports(&self, method_id: u16) -> bool {
         self.reported_method_ids.contains(&method_id)
     }
@@ -252,7 +281,16 @@ impl Router {
         self.executors.get(&method_id).or(self.default_executor.as_ref())?(role)
     }
 
-    pub(crate) fn dispatch_request(&self, method_id: u16, request: Request<Bytes>, pending_request: PendingRequest) {
+    pub(crate) fn dispatch_request(
+        &self,
+        method_id: u16,
+        request: Request<Bytes>,
+        mut pending_request: PendingRequest,
+    ) {
+        if self.cancellable_method_ids.contains(&method_id) {
+            let cancellation = pending_request.cancellation.insert(Arc::default()).clone();
+            pending_request.connection.cancellations.lock().insert(pending_request.call_id, cancellation);
+        }
         match &self.forwarder {
             Some(forwarder) => forwarder.dispatch_request(self, method_id, request, pending_request),
             None => self.call_handler(method_id, request, pending_request),

@@ -19,7 +19,7 @@ use zerocopy::{FromZeros, IntoBytes};
 
 use crate::TransportError;
 use crate::credentials::get_peer_credential_id;
-use crate::frame::{Frame, HEADER_BYTES, Header};
+use crate::frame::{Frame, FrameKind, HEADER_BYTES, Header};
 use crate::liveness::Activity;
 use crate::payload_cipher::{MAX_RECORD_BYTES, PayloadCipher, RecordHeader};
 use crate::socket::{Part, Socket};
@@ -297,7 +297,11 @@ impl FrameWriter {
     /// Encodes `frame`. Its last bytes may remain buffered until `flush`.
     pub async fn write_frame(&mut self, mut frame: Frame) -> io::Result<()> {
         frame.select_encoding(self.version);
-        self.last_call_id = frame.header.call_id.get();
+        self.last_call_id = match frame.header.kind {
+            // Only the reply to a later request shows that the peer has read this frame.
+            FrameKind::GrantRequest | FrameKind::Cancellation => self.last_call_id + 1,
+            _ => frame.header.call_id.get(),
+        };
         self.plaintext.reserve((HEADER_BYTES + frame.body.len()).min(MAX_SEGMENT_PLAINTEXT_BYTES));
         self.write_plaintext(frame.header.as_bytes()).await?;
         self.write_plaintext(&frame.body).await?;

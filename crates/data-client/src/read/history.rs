@@ -27,9 +27,12 @@ impl FragmentReadHistory {
     }
 
     /// Returns whether a read that began at `start_time` may hedge. Only one may do so within each delay.
-    pub fn try_start_hedge(&mut self, start_time: Instant, now: Instant) -> bool {
+    ///
+    /// `is_permitted` is asked last.
+    pub fn try_start_hedge(&mut self, start_time: Instant, now: Instant, is_permitted: impl FnOnce() -> bool) -> bool {
         let delay = MIN_HEDGE_DELAY + HEDGE_LATENCY_FACTOR * self.mean_latency;
-        let is_due = now >= self.last_hedge_time.map_or(start_time, |time| time.max(start_time)) + delay;
+        let is_due =
+            now >= self.last_hedge_time.map_or(start_time, |time| time.max(start_time)) + delay && is_permitted();
         if is_due {
             self.last_hedge_time = Some(now);
         }
@@ -52,12 +55,16 @@ mod tests {
     #[test]
     fn hedges_are_spaced_and_wait_longer_in_a_busy_pool() {
         let (start_time, mut history) = (Instant::now(), FragmentReadHistory::default());
-        let results =
-            [0, 1, 1, 2].map(|count| history.try_start_hedge(start_time, start_time + count * MIN_HEDGE_DELAY));
+        let results = [0, 1, 1, 2]
+            .map(|count| history.try_start_hedge(start_time, start_time + count * MIN_HEDGE_DELAY, || true));
         assert_eq!(results, [false, true, false, true]);
         (0..100).for_each(|_| history.record_latency(Duration::from_secs(1)));
         assert_eq!(
-            [4, 5].map(|seconds| history.try_start_hedge(start_time, start_time + Duration::from_secs(seconds))),
+            [4, 5].map(|seconds| history.try_start_hedge(
+                start_time,
+                start_time + Duration::from_secs(seconds),
+                || true
+            )),
             [false, true]
         );
     }

@@ -1,4 +1,4 @@
-//! TCP between machines, with delays, one-way partitions and broken connections.
+//! TCP between machines, with delays, limited links, one-way partitions and broken connections.
 //!
 //! A connection delivers bytes in order, or ends. Duplicates and reordering arise as they do in reality: a caller
 //! abandons a connection and repeats a request, while the first copy is still on its way.
@@ -11,13 +11,14 @@ use std::task::{Context, Poll, Waker, ready};
 use std::time::Duration;
 
 use bytes::{Buf, Bytes};
-use epochfs_runtime::{Listener, Stream};
+use epochfs_runtime::{Listener, SendQueue, Stream};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, Sleep, sleep, sleep_until};
 
+use super::link_queue::{CONGESTION_WINDOW_BYTES, LinkQueue, MAX_PACKET_BYTES, compute_retransmission_timeout};
 use super::{CrashTrigger, Process, World};
 
 const SOCKET_BUFFER_BYTES: usize = 256 << 10;
@@ -51,11 +52,19 @@ struct Socket {
     min_corrupted_bytes: Option<usize>,
     /// Nothing that is sent to the socket arrives earlier.
     stall_end_time: Option<Instant>,
+    /// The number of its packets in a row that a queue has dropped, and the time of the next attempt.
+    losses: Option<(u32, Instant)>,
 }
 
 impl Socket {
     fn wake_tasks(&mut self) {
         [self.reader.take(), self.writer.take()].into_iter().flatten().for_each(Waker::wake);
+    }
+
+    /// Returns the packets that have not reached the socket's machine, the last one first.
+    fn iter_packets_in_transit(&self) -> impl Iterator<Item = &Packet> {
+        let now = Instant::now();
+        self.packets.iter().rev().take_while(move |packet| packet.arrival_time.is_none_or(|time| time > now))
     }
 
     fn reset(&mut self) {
@@ -75,6 +84,8 @@ struct Links {
     max_extra_delay_milliseconds: u64,
     /// The time that each packet waits before a congested machine.
     input_delays: BTreeMap<Name, Duration>,
+    /// The output and the input of the machines whose links have a rate.
+    queues: BTreeMap<Name, [LinkQueue; 2]>,
 }
 
 impl Links {
@@ -89,6 +100,33 @@ impl Links {
         if socket.has_frequent_probes && peer.is_lost && is_reachable() {
             socket.reset();
         }
+    }
+
+    /// Passes a packet of `length` bytes through the limited links between the machines of `socket` and `peer`.
+    ///
+    /// Returns the time at which it has left them, or as an error that at which the sender tries again.
+    fn queue_packet(&mut self, socket: &mut Socket, peer: &Socket, length: usize) -> Result<Instant, Instant> {
+        let now = Instant::now();
+        if let Some((_, retry_time)) = socket.losses.filter(|(_, retry_time)| *retry_time > now) {
+            return Err(retry_time);
+        }
+        if peer.iter_packets_in_transit().map(|packet| packet.data.len()).sum::<usize>() >= CONGESTION_WINDOW_BYTES {
+            let arrival_time = peer.iter_packets_in_transit().last().and_then(|packet| packet.arrival_time);
+            return Err(arrival_time.unwrap_or(now + compute_retransmission_timeout(0)));
+        }
+        let (mut end_time, loss_count) = (now, socket.losses.take().map_or(0, |(count, _)| count));
+        for (direction, machine) in [&socket.machine, &peer.machine].into_iter().enumerate() {
+            match self.queues.get_mut(machine).map(|queues| queues[direction].add_packet(length)) {
+                Some(Some(time)) => end_time = end_time.max(time),
+                Some(None) => {
+                    let retry_time = now + compute_retransmission_timeout(loss_count);
+                    socket.losses = Some((loss_count + 1, retry_time));
+                    return Err(retry_time);
+                }
+                None => {}
+            }
+        }
+        Ok(end_time)
     }
 
     /// Returns when a packet that is sent now arrives, unless the link is down.
@@ -146,6 +184,16 @@ impl Network {
     /// Delays every packet to the machine `receiver`.
     pub fn set_input_delay(&self, receiver: &Name, delay: Duration) {
         self.0.lock().links.input_delays.insert(receiver.clone(), delay);
+    }
+
+    /// Limits each direction of the link of `machine`. Packets that exceed `queue_bytes` are lost, and sent again later.
+    pub fn set_link_rate(&self, machine: &Name, bytes_per_second: u64, queue_bytes: usize) {
+        self.0.lock().links.queues.insert(machine.clone(), [LinkQueue::new(bytes_per_second, queue_bytes); 2]);
+    }
+
+    /// Undoes all calls of [`Network::set_link_rate`].
+    pub fn remove_link_rates(&self) {
+        self.0.lock().links.queues.clear();
     }
 
     /// Returns the IDs of the open connections that the machine `caller` has made.
@@ -238,7 +286,7 @@ pub(super) async fn connect(process: Arc<Process>, address: String) -> io::Resul
     drop(state);
     let create_stream = |side| {
         let timer = Box::pin(sleep(Duration::ZERO));
-        SimulatedStream { process: process.clone(), connection_id, side, timer }
+        SimulatedStream { process: process.clone(), connection_id, side, timer, write_timer: None }
     };
     // If the listener has just closed, the server's stream is dropped, and the caller reads the end of the stream.
     let _ = listener.send(create_stream(1));
@@ -278,13 +326,14 @@ struct SimulatedStream {
     /// Index of this stream's socket in the connection.
     side: usize,
     timer: Pin<Box<Sleep>>,
+    write_timer: Option<Pin<Box<Sleep>>>,
 }
 
 impl State {
     /// Returns the links, the socket of `stream` and its peer's socket.
-    fn get_sockets(&mut self, connection_id: u64, side: usize) -> (&Links, &mut Socket, &mut Socket) {
+    fn get_sockets(&mut self, connection_id: u64, side: usize) -> (&mut Links, &mut Socket, &mut Socket) {
         let [caller, server] = self.connections.get_mut(&connection_id).expect("a stream keeps its connection");
-        if side == 0 { (&self.links, caller, server) } else { (&self.links, server, caller) }
+        if side == 0 { (&mut self.links, caller, server) } else { (&mut self.links, server, caller) }
     }
 }
 
@@ -307,7 +356,7 @@ fn send_packet(world: &World, links: &Links, socket: &mut Socket, peer: &mut Soc
 
 impl AsyncRead for SimulatedStream {
     fn poll_read(self: Pin<&mut Self>, context: &mut Context<'_>, buffer: &mut ReadBuf<'_>) -> Poll<io::Result<()>> {
-        let Self { process, connection_id, side, timer } = self.get_mut();
+        let Self { process, connection_id, side, timer, .. } = self.get_mut();
         let mut state = process.machine.world.network.0.lock();
         let (_, socket, peer) = state.get_sockets(*connection_id, *side);
         if socket.is_reset {
@@ -340,6 +389,14 @@ impl Stream for SimulatedStream {
         socket.has_frequent_probes = is_enabled;
         links.deliver_probe(socket, peer);
     }
+
+    fn get_send_queue(&self) -> SendQueue {
+        let mut state = self.process.machine.world.network.0.lock();
+        let (_, socket, peer) = state.get_sockets(self.connection_id, self.side);
+        let transit_bytes: usize = peer.iter_packets_in_transit().map(|packet| packet.data.len()).sum();
+        let lost_bytes = socket.losses.map_or(0, |_| MAX_PACKET_BYTES);
+        SendQueue { unacknowledged_bytes: (transit_bytes + lost_bytes) as u64, unsent_bytes: 0 }
+    }
 }
 
 impl AsyncWrite for SimulatedStream {
@@ -352,10 +409,11 @@ impl AsyncWrite for SimulatedStream {
         context: &mut Context<'_>,
         buffers: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        self.process.pass_trigger(CrashTrigger::Message)?;
-        let world = &self.process.machine.world;
+        let Self { process, connection_id, side, write_timer, .. } = self.get_mut();
+        process.pass_trigger(CrashTrigger::Message)?;
+        let world = &process.machine.world;
         let mut state = world.network.0.lock();
-        let (links, socket, peer) = state.get_sockets(self.connection_id, self.side);
+        let (links, socket, peer) = state.get_sockets(*connection_id, *side);
         if socket.is_reset {
             return Poll::Ready(Err(io::ErrorKind::ConnectionReset.into()));
         }
@@ -364,7 +422,19 @@ impl AsyncWrite for SimulatedStream {
             socket.writer = Some(context.waker().clone());
             return Poll::Pending;
         }
-        let length = buffers.iter().map(|buffer| buffer.len()).sum::<usize>().min(free_bytes);
+        let (mut length, mut link_end_time) =
+            (buffers.iter().map(|buffer| buffer.len()).sum::<usize>().min(free_bytes), None);
+        if links.queues.contains_key(&socket.machine) || links.queues.contains_key(&peer.machine) {
+            length = length.min(MAX_PACKET_BYTES);
+            link_end_time = loop {
+                match links.queue_packet(socket, peer, length) {
+                    Ok(end_time) => break Some(end_time),
+                    Err(retry_time) => {
+                        ready!(write_timer.insert(Box::pin(sleep_until(retry_time))).as_mut().poll(context))
+                    }
+                }
+            };
+        }
         let mut data = Vec::with_capacity(length);
         for buffer in buffers {
             let (start, part) = (data.len(), &buffer[..buffer.len().min(length - data.len())]);
@@ -374,9 +444,12 @@ impl AsyncWrite for SimulatedStream {
                 data[start + world.draw_value(0..part.len())] ^= 1;
             }
         }
-        world.record_trace((self.connection_id, length));
+        world.record_trace((*connection_id, length));
         if length > 0 {
             send_packet(world, links, socket, peer, data.into());
+            if let Some(Packet { arrival_time: Some(arrival_time), .. }) = peer.packets.back_mut() {
+                *arrival_time += link_end_time.map_or(Duration::ZERO, |time| time - Instant::now());
+            }
         }
         Poll::Ready(Ok(length))
     }

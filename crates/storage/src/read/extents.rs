@@ -145,7 +145,7 @@ impl Reader {
     }
 
     pub async fn handle_read(self: Arc<Self>, request: Request<Read>, responder: Responder<Read>) {
-        match self.read_range(&request.message, request.is_high_priority).await {
+        match self.read_range(&request.message, request.is_high_priority, &responder).await {
             Ok((response, data)) => responder.send_with_payload(&Ok(response), Payload::from(data)),
             Err(refusal) => responder.send(&Err(self.node.attach_delta(&request.message.fence, refusal))),
         }
@@ -155,6 +155,7 @@ impl Reader {
         self: &Arc<Self>,
         read: &Read,
         is_high_priority: bool,
+        responder: &Responder<Read>,
     ) -> Result<(ReadResponse, Bytes), Refusal> {
         let group = self.node.locate_range(&read.layout, read.offset, read.length.into(), ExtentKind::Data)?;
         self.node.admit_request(&read.fence).await?;
@@ -172,8 +173,11 @@ impl Reader {
         let buffer_bytes = read.length.max(BLOCK_SIZE_BYTES as u32);
         let bytes = if read.omit_payload { 0 } else { buffer_bytes.into() };
         let gate_request = GateRequest { is_high_priority, session_id: read.fence.session_id, bytes };
-        let gate_permit = self.node.priority_gate.admit_read(gate_request).await;
-        let permit = self.read_budget.acquire_permit(read.fence.session_id, buffer_bytes).await;
+        let admission = async {
+            let gate_permit = self.node.priority_gate.admit_read(gate_request).await;
+            (gate_permit, self.read_budget.acquire_permit(read.fence.session_id, buffer_bytes).await)
+        };
+        let (gate_permit, permit) = responder.run_until_abandoned(admission).await.ok_or(Refusal::Unavailable)?;
         self.node.pacer.record_client_read(read.length.into());
         let result = self.node.groups.run_in_phase(group, query.phase, self.read_confirmed(&query)).await;
         // An eviction is followed by deletions that no version orders, so the session is checked after the selection.

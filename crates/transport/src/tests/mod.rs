@@ -1,6 +1,7 @@
 //! Tests with a paused clock, over in-memory streams, with peers that violate the protocol or stop.
 
 mod decoder;
+mod grants;
 mod handshake;
 mod limits;
 mod network;

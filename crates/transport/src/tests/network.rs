@@ -151,6 +151,7 @@ pub fn run_with_server<F: Future<Output = ()> + Send + 'static>(
         let (queue_sender, queued_requests) = mpsc::unbounded_channel();
         router.add_synchronous_handler(move |request, responder| drop(queue_sender.send((request, responder))));
         router.enable_queue_reports::<Queue>();
+        router.enable_cancellation::<Queue>();
         let task =
             create_endpoint(Role::Server).serve(Box::new(MemoryListener(accepted_streams.into())), router, options);
         let network = Network {

@@ -67,6 +67,7 @@ fn request_that_is_still_in_the_network_is_not_reported() {
         is_advancing: true,
         grant_bytes: None,
         interval: Duration::ZERO,
+        is_saturated: false,
     };
     let is_accepted = |count| create_body(count).accept(2, tokio::time::Instant::now()).is_some();
     assert_eq!([Some(1), Some(2), None].map(is_accepted), [false, true, true]);
