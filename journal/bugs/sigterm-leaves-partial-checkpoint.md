@@ -6,10 +6,11 @@
 
 **Cause.** Only an eviction marked the files that were open for writing. Once `SIGTERM` saved all writes, the session ended without one.
 
-**Fix.** At `SIGTERM`, the close of the client first reports a lost write for each such file. If the service does not answer, the session times out, and the eviction marks them.
+**Fix.** From `SIGTERM` on, each such file reports a lost write, at its release or at the close of the client. After `umount -f`, so does one whose last call was no `close`. If the service does not answer, the session times out, and the eviction marks them.
 
-**Failed attempt.** Recording the loss for the next ordinary commit kept the mount from ending, because that commit needs the lock of a call that can wait for a paused mount.
+**Failed attempts.** One list of the files at the signal missed later opens, programs that died of `SIGBUS` before the close of the client, and `umount -f`.
+Recording the loss for the next ordinary commit kept the mount from ending, because that commit needs the lock of a call that can wait for a paused mount.
 
-**Tests.** `test_checkpoint_lacks_no_write_that_sigterm_has_interrupted`.
+**Tests.** `client/test_interrupted_writers.py`.
 
 **Cost.** One commit for each such file.

@@ -38,10 +38,10 @@ struct Shared {
 
 impl Shared {
     async fn close_session(&self, session: &Session) -> Result<(), Error> {
-        let inodes = Vec::from_iter(self.interrupted_inodes.lock().iter().filter_map(Weak::upgrade));
-        let report_result = try_join_all(inodes.iter().map(|inode| inode.report_interrupted_writer())).await;
         self.resources.cancelled_calls.refuse_file_changes(session.sync_inodes()).await;
         self.resources.cancelled_calls.wait_for_calls(None).await;
+        let inodes = Vec::from_iter(self.interrupted_inodes.lock().iter().filter_map(Weak::upgrade));
+        let report_result = try_join_all(inodes.iter().map(|inode| inode.report_interrupted_writer())).await;
         session.close().await.and(report_result)?;
         let evicted_sessions = Vec::from_iter(self.evicted_sessions.lock().iter().filter_map(Weak::upgrade));
         if evicted_sessions.iter().any(|session| session.has_lost_writes()) { Err(Error::SessionEnded) } else { Ok(()) }

@@ -5,6 +5,7 @@ use std::io;
 use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use epochfs_client::Client;
 use epochfs_runtime::{Task, spawn_owned};
@@ -212,6 +213,12 @@ impl Mount {
         }
         let result = match session_result {
             Some(result) => {
+                // An aborted connection interrupts the writers. An unmount can drop only the release of a closed file.
+                for file in self.state.files.list_files().iter().filter(|file| file.is_writable()) {
+                    if !file.is_flushed.load(Ordering::Relaxed) || file.get_inode().kernel_file.has_exclusive_lease() {
+                        self.state.client.interrupt_writer(file.get_file());
+                    }
+                }
                 if let Some(device) = self.state.path_descriptors.get_device()
                     && self.state.kernel_files.list_files().iter().any(|file| file.has_pages())
                 {
@@ -221,9 +228,7 @@ impl Mount {
             }
             None => {
                 let result = epochfs_runtime::run_blocking(move || self.connection.detach()).await;
-                for file in self.state.files.list_files().iter().filter(|file| file.is_writable()) {
-                    self.state.client.interrupt_writer(file.get_file());
-                }
+                self.state.files.interrupt_writers(&self.state.client);
                 result
             }
         };

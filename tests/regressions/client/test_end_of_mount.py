@@ -12,7 +12,6 @@ from harness.cluster import (
     get_pid,
     list_session_ids,
     run_epochfs,
-    show_epochfs,
     signal_nodes,
     start_cluster,
     stop_nodes,
@@ -75,20 +74,6 @@ def test_sigterm_saves_and_ends_the_session_beside_a_blocked_write(record_count)
     signal_nodes(signal.SIGCONT, ["mount-1"])
     assert list_session_ids("mount-0") == []
     assert read_file(get_mount_path(2, "output")) == data
-
-
-@pytest.mark.parametrize("is_closed", [False, True])
-def test_checkpoint_lacks_no_write_that_sigterm_has_interrupted(is_closed):
-    start_cluster("--servers", 3, "--mounts", 2, "--groups", 16)
-    get_mount_path(1, "run/step").mkdir(parents=True)
-    rank = Worker()
-    output = rank.evaluate_expression(f"os.open('{get_mount_path(0, 'run/step/rank')}', os.O_WRONLY | os.O_CREAT)")
-    rank.evaluate_expression(f"os.write({output}, b'x' * 1000), os.fsync({output})")
-    if is_closed:
-        rank.evaluate_expression(f"os.close({output})")
-    stop_nodes(["mount-0"], signal.SIGTERM)
-    result = show_epochfs("checkpoint", "commit", get_mount_path(1, "run/step"), "--expect-files", 1)
-    assert (result.returncode == 0) == is_closed
 
 
 def test_sigterm_saves_beside_a_blocked_truncation_of_a_mapped_file():

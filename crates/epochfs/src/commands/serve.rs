@@ -167,6 +167,8 @@ async fn run_role(
             options.store.use_direct_io = config.storage.direct_io.unwrap_or(options.store.use_direct_io);
             options.store.keep_free_segments = config.storage.keep_free_segments.unwrap_or_default();
             options.memory_limit_bytes = config.storage.memory_limit.map_or(options.memory_limit_bytes, |size| size.0);
+            // The read threads need descriptors, which may be short at the first read.
+            epochfs_runtime::get_read_executor(0);
             Ok(epochfs_storage::run(options, resources).await?)
         }
     }

@@ -245,7 +245,7 @@ impl State {
 
     fn has_outside_name(&self, file: &Inode, root_id: InodeId) -> StateResult<bool> {
         for parent_id in file.parents.iter_ids() {
-            if !self.is_listed_in_tree(parent_id, root_id)? {
+            if !self.is_in_checked_tree(parent_id, root_id)? {
                 return Ok(true);
             }
         }

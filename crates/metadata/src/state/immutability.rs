@@ -57,6 +57,22 @@ impl State {
         Ok(marks)
     }
 
+    /// Returns whether `directory_id` is in the tree of `root_id`, which is being checked. The depth costs no time.
+    pub(super) fn is_in_checked_tree(&self, mut directory_id: InodeId, root_id: InodeId) -> StateResult<bool> {
+        while let Some(checked_id) = self.get_tree_marks(directory_id)?.checked_id {
+            if checked_id == root_id {
+                return Ok(true);
+            }
+            match self.get_inode(checked_id)?.body {
+                Body::Directory { parent_id, .. } if !self.get_detached_trees().contains_key(&checked_id) => {
+                    directory_id = parent_id;
+                }
+                _ => break,
+            }
+        }
+        Ok(false)
+    }
+
     /// Returns whether `inode` belongs to a committed checkpoint. All of its names are then in that tree.
     pub(super) fn is_sealed(&self, inode_id: InodeId, inode: &Inode) -> StateResult<bool> {
         if matches!(&inode.body, Body::Regular(data) if data.was_sealed) {

@@ -150,6 +150,18 @@ fn incomplete_files_are_refused() {
 }
 
 #[test]
+fn name_in_a_checked_subtree_is_inside_and_one_in_a_checked_sibling_is_not() {
+    let mut namespace = create_namespace();
+    namespace.create_paths(["/run/a/", "/run/a/inner/", "/run/a/file", "/run/b/"]);
+    let file_id = namespace.resolve_path("/run/a/file").unwrap();
+    for (directory, expected) in [("/run/a/inner", Ok(2)), ("/run/b", Err(CheckpointDefect::OutsideLink))] {
+        namespace.link(file_id, &format!("{directory}/link"));
+        namespace.mutate(Operation::BeginCheckpointCheck(namespace.resolve_path(directory).unwrap())).unwrap();
+        assert_eq!(namespace.check_checkpoint("/run/a", None).map_err(|refusal| refusal.defect), expected);
+    }
+}
+
+#[test]
 fn missing_permissions_and_other_entries_are_refused() {
     let mut namespace = create_namespace();
     namespace.create_as("/run/foreign/", OTHER_ID, 0o777);
