@@ -13,7 +13,7 @@ from harness.processes import Worker, start_process, wait_until
 
 
 def prepare_cluster():
-    start_cluster("--servers", 3, "--mounts", 2, "--groups", 16)
+    start_cluster("--servers", 3, "--mounts", 2, "--groups", 16, "--session-timeout", "300s")
     get_mount_path(1, "run/step").mkdir(parents=True)
 
 
@@ -22,13 +22,19 @@ def try_commit():
     return show_epochfs("checkpoint", "commit", get_mount_path(1, "run/step"), "--expect-files", 1).returncode == 0
 
 
-def start_mapper():
-    """Returns a program whose dirty pages delay the end of the mount."""
-    mapper = Worker()
-    mapper.evaluate_expression(f"globals().update(table=os.open('{get_mount_path(0, 'table')}', os.O_RDWR | os.O_CREAT))")
-    mapper.evaluate_expression("os.ftruncate(table, 64 << 20), globals().update(pages=__import__('mmap').mmap(table, 0))")
-    mapper.evaluate_expression("pages.write(b'm' * (64 << 20))", 120)
-    return mapper
+def delay_end_of_mount():
+    """Returns programs whose truncation keeps mount 0 from dropping its pages, until mount 1 gets SIGCONT."""
+    get_mount_path(0, "table").write_bytes(b"t" * MIB)
+    workers = [Worker(), Worker()]
+    for index, worker in enumerate(workers):
+        worker.evaluate_expression(f"globals().update(table=os.open('{get_mount_path(index, 'table')}', os.O_RDWR))")
+    for worker in reversed(workers):
+        worker.evaluate_expression("globals().update(mapping=__import__('mmap').mmap(table, 0, prot=1)), mapping[0]")
+    signal_nodes(signal.SIGSTOP, ["mount-1"])
+    # If the truncation starts after SIGTERM, the assertions hold too.
+    workers[0].send_expression("os.ftruncate(table, 1)")
+    time.sleep(2)
+    return workers
 
 
 @pytest.mark.parametrize(("is_closed", "is_forced"), [(False, False), (False, True), (True, True)])
@@ -49,18 +55,20 @@ def test_open_file_is_refused(is_closed, is_forced):
 
 def test_file_that_is_opened_after_sigterm_is_refused():
     prepare_cluster()
-    rank, _mapper = Worker(), start_mapper()
+    rank = Worker()
     rank.evaluate_expression(f"os.chdir('{get_mount_path(0, 'run/step')}')")
+    _workers = delay_end_of_mount()
     signal_nodes(signal.SIGTERM, ["mount-0"])
     wait_until(lambda: not os.path.ismount(get_mount_point(0)), 60, "the detachment of mount-0")
     # If the open comes too late, the checkpoint lacks its file.
     rank.evaluate_expression("os.open('rank', os.O_WRONLY | os.O_CREAT)")
+    signal_nodes(signal.SIGCONT, ["mount-1"])
     assert not try_commit()
 
 
 def test_file_of_a_rank_that_gets_sigbus_is_refused():
     prepare_cluster()
-    _mapper, (read_end, write_end) = start_mapper(), os.pipe()
+    read_end, write_end = os.pipe()
 
     def fill_mapping():
         descriptor = os.open(get_mount_path(0, "run/step/rank"), os.O_RDWR | os.O_CREAT)
@@ -73,7 +81,10 @@ def test_file_of_a_rank_that_gets_sigbus_is_refused():
             mapping.seek(mapping.tell() % len(mapping))
             time.sleep(0.001)
 
-    start_process(fill_mapping)
+    rank_pid = start_process(fill_mapping)
     os.read(read_end, 1)
+    _workers = delay_end_of_mount()
     signal_nodes(signal.SIGTERM, ["mount-0"])
+    os.waitpid(rank_pid, 0)
+    signal_nodes(signal.SIGCONT, ["mount-1"])
     assert not try_commit()

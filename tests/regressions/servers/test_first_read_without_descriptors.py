@@ -7,7 +7,7 @@ With CONTROL=1, it has served a read before the shortage.
 import os
 import resource
 
-from harness.cluster import get_pid, start_cluster
+from harness.cluster import get_pid, read_log, start_cluster
 from harness.environment import IS_CONTROL
 from harness.storage_faults import read_files, write_files
 
@@ -22,4 +22,4 @@ def test_first_read_during_a_shortage_of_descriptors():
     limit = len(os.listdir(f"/proc/{pid}/fd")) + FREE_DESCRIPTOR_COUNT
     resource.prlimit(pid, resource.RLIMIT_NOFILE, (limit, limit))
     read_files(file_names[20:], timeout=15)
-    assert get_pid("storage-0"), "storage-0 has exited"
+    assert "panicked" not in read_log("storage-0")

@@ -60,6 +60,7 @@ impl OpenFile {
             io_uring_operations: _,
             initial_loss_count: _,
             deferred_error: _,
+            is_flushed: _,
         } = self;
         self.check_unreported_errors()?;
         if self.has_unfinished_call() {
