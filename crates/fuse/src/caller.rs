@@ -110,6 +110,11 @@ impl SystemCall {
         matches!(self.number, libc::SYS_renameat | libc::SYS_renameat2)
     }
 
+    /// Returns whether the call is an `openat`.
+    pub fn is_open(self) -> bool {
+        self.number == libc::SYS_openat
+    }
+
     /// Returns whether the call is an `openat` with `O_CREAT`.
     pub fn is_creating_open(self) -> bool {
         self.number == libc::SYS_openat && self.arguments[2] & libc::O_CREAT as u64 != 0

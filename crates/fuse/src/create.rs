@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use epochfs_client::metadata::{AclKind, Attributes, FileType, InodeId, Name, NewPermissions};
+use epochfs_client::metadata::{
+    AclKind, Attributes, EntryName, FileType, InodeId, Name, NewPermissions, PromptAttributes,
+};
 use epochfs_client::{Client, OpenOptions};
 use fuser::{Errno, FopenFlags, OpenFlags};
 
@@ -66,9 +68,11 @@ impl MountState {
                 Err(error) => return Err(convert_error(error)),
             }
             // The other client may delete the name again.
-            let attributes = match self.client.lookup(parent_id, name).await {
+            let query = async { self.client.lookup(parent_id, name).await.map(PromptAttributes::Current) };
+            let attributes = match self.share_reply(&EntryName { parent_id, name: name.clone() }, query).await {
+                Ok(PromptAttributes::Current(attributes) | PromptAttributes::Committed(attributes)) => attributes,
                 Err(error) if matches!(error.get_errno(), libc::ENOENT | libc::ESTALE) => continue,
-                result => result.map_err(convert_error)?,
+                Err(error) => return Err(convert_error(error)),
             };
             request.check_access(&self.client, &attributes).await?;
             let has_set_id_bits = remove_set_id_bits(attributes.mode) != attributes.mode;

@@ -4,10 +4,11 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use epochfs_client::Error;
-use epochfs_client::metadata::{Attributes, FileType, InodeId, MetadataError, PromptAttributes};
+use epochfs_client::metadata::{Attributes, EntryName, FileType, InodeId, MetadataError, PromptAttributes};
 use fuser::{Errno, FileAttr, INodeNo};
 
 use crate::caller::{Caller, PathCall};
+use crate::concurrent_opens::{QueryStart, WaitingOpen};
 use crate::convert_error;
 use crate::kernel_inodes::convert_deleted_directory;
 use crate::kernel_nodes::NodeEntry;
@@ -51,10 +52,13 @@ impl MountState {
         caller: Caller,
     ) -> Result<(Attributes, Option<INodeNo>), Error> {
         let (parent_id, name, thread_id) = (entry.name.parent_id, entry.name.name.as_slice(), caller.thread_id);
+        let open = self.concurrent_opens.take_waiting_open(thread_id);
         // Reading the caller's path costs more than a lookup under a lease.
         let result = match self.find_leased_entry(parent_id, name, thread_id) {
             Some(entry) => entry.ok_or(MetadataError::NotFound.into()),
-            None => self.query_entry(parent_id, name, caller, self.inspector.find_path_call(thread_id).as_ref()).await,
+            None => {
+                self.query_entry(&entry.name, caller, self.inspector.find_path_call(thread_id).as_ref(), open).await
+            }
         };
         let result = match result {
             Ok(attributes) => self.clone().pin_for_repetition(parent_id, name, attributes, thread_id).await,
@@ -101,33 +105,79 @@ impl MountState {
         Some(self.publish_attributes(&file))
     }
 
+    /// `open` is the record of the caller's previous request.
     async fn query_entry(
         &self,
-        parent_id: InodeId,
-        name: &[u8],
+        entry: &EntryName,
         caller: Caller,
         call: Option<&PathCall>,
+        open: Option<WaitingOpen>,
     ) -> Result<Attributes, Error> {
+        let (parent_id, name, thread_id) = (entry.parent_id, entry.name.as_slice(), caller.thread_id);
+        let open = open.filter(|open| call.is_some_and(|call| open.ends_with_lookup(call, entry)));
+        let arrival_time = Instant::now();
         self.deferred_creates.wait_for_name(parent_id, name).await;
-        let attributes = match self.query_path(parent_id, name, caller, call).await? {
+        let reply = match self.query_path(parent_id, name, caller, call).await? {
             Some(None) => return Err(MetadataError::NotFound.into()),
             // An older size would make the kernel discard the mapped pages that an open file has gained since.
-            Some(Some(attributes)) if self.files.find_inode(attributes.inode_id).is_none() => attributes,
-            _ => match self.client.lookup_promptly(parent_id, name).await? {
-                PromptAttributes::Current(attributes) => attributes,
-                // The permission check of `link` holds the lock of the new entry's directory.
-                PromptAttributes::Committed(attributes) if call.is_some_and(|call| call.system_call.is_link()) => {
-                    self.add_known_size(attributes)
-                }
-                // They have no lifetime, so the kernel asks for current ones after it has unlocked the directory.
-                PromptAttributes::Committed(attributes) => {
-                    self.attribute_cache.forget_lookup(caller.thread_id);
-                    return Ok(self.add_known_size(attributes));
-                }
+            Some(Some(attributes)) if self.files.find_inode(attributes.inode_id).is_none() => {
+                PromptAttributes::Current(attributes)
+            }
+            _ => match open.as_ref().and_then(|open| self.find_shared_reply(open, entry)) {
+                Some(reply) => reply,
+                None => self.share_reply(entry, self.client.lookup_promptly(parent_id, name)).await?,
             },
         };
-        self.attribute_cache.record_lookup(&attributes, caller.thread_id);
+        call.inspect(|call| self.concurrent_opens.record_lookup(thread_id, call.system_call, open, reply));
+        let attributes = match reply {
+            PromptAttributes::Current(attributes) => attributes,
+            // The permission check of `link` holds the lock of the new entry's directory.
+            PromptAttributes::Committed(attributes) if call.is_some_and(|call| call.system_call.is_link()) => {
+                self.add_known_size(attributes)
+            }
+            // They have no lifetime, so the kernel asks for current ones after it has unlocked the directory.
+            PromptAttributes::Committed(attributes) => {
+                self.attribute_cache.forget_lookup(thread_id);
+                return Ok(self.add_known_size(attributes));
+            }
+        };
+        if let Some(call) = call.filter(|_| attributes.file_type == FileType::Directory)
+            && let Some(open) = WaitingOpen::from_lookup(call, name, attributes.inode_id, arrival_time)
+        {
+            self.concurrent_opens.record_waiting_open(thread_id, open);
+        }
+        self.attribute_cache.record_lookup(&attributes, thread_id);
         Ok(attributes)
+    }
+
+    /// Runs `query`, which looks up `entry`, and offers its result to the opens that have started before.
+    pub async fn share_reply(
+        &self,
+        entry: &EntryName,
+        query: impl Future<Output = Result<PromptAttributes, Error>>,
+    ) -> Result<PromptAttributes, Error> {
+        let start = QueryStart { time: Instant::now(), name_version: self.paths.get_name_version(&entry.name) };
+        let result = query.await;
+        self.concurrent_opens.record_reply(entry, start, result.as_ref().ok().copied());
+        result
+    }
+
+    fn find_shared_reply(&self, open: &WaitingOpen, entry: &EntryName) -> Option<PromptAttributes> {
+        let reply = self.concurrent_opens.find_reply(open, entry, self.paths.get_name_version(&entry.name))?;
+        Some(match reply {
+            PromptAttributes::Current(attributes) => PromptAttributes::Current(self.add_known_size(attributes)),
+            reply => reply,
+        })
+    }
+
+    /// Returns the attributes for the permission check of an open, if its lookup has got current ones.
+    pub fn take_opened_file(&self, inode_id: InodeId, thread_id: u32) -> Option<Attributes> {
+        let (call, attributes) = self.concurrent_opens.take_found_file(thread_id, inode_id)?;
+        // The kernel's size of an open file follows the client library, which may have opened it after the query.
+        let has_size = self.files.find_known_size(inode_id).is_none_or(|size| {
+            size.max(self.kernel_files.find_file(inode_id).map_or(0, |file| file.get_lower_bound())) >= attributes.size
+        });
+        (has_size && self.inspector.find_system_call(thread_id) == Some(call)).then(|| self.add_known_size(attributes))
     }
 
     /// The committed size would make the kernel discard the mapped pages beyond it.
@@ -188,12 +238,14 @@ impl MountState {
             return Some(KernelAttributes::without_lifetime(&directory));
         }
         let call = self.inspector.read_path(thread_id, system_call)?;
-        let prefetch = self.paths.plan_create_prefetch(thread_id, call, directory_id)?;
+        let prefetch = self.paths.plan_create_prefetch(thread_id, call.clone(), directory_id)?;
+        let open = WaitingOpen { call, directory_id, start_time: Instant::now(), has_earlier_lookup: false };
         let results = self.client.lookup_path(directory_id, prefetch.list_names()).await.ok()?;
         let directory = (*results.first()?)?;
         // If the kernel refused the call, the result would remain for the thread's next one.
         if self.is_search_certain(&directory, user_id).await {
             self.paths.finish_prefetch(thread_id, prefetch, results);
+            self.concurrent_opens.record_waiting_open(thread_id, open);
         }
         // Without a lifetime, the next caller asks too.
         Some(KernelAttributes { lifetime: Duration::ZERO, ..self.publish_attributes(&directory) })

@@ -81,6 +81,11 @@ impl PathPrefetcher {
         self.get_version(name).fetch_add(1, Ordering::SeqCst);
     }
 
+    /// Returns a number that each [`Self::record_change`] of `name` raises.
+    pub fn get_name_version(&self, name: &[u8]) -> u64 {
+        self.get_version(name).load(Ordering::SeqCst)
+    }
+
     pub fn has_results(&self, thread_id: u32) -> bool {
         self.prefetches_by_thread_id.lock().contains_key(&thread_id)
     }

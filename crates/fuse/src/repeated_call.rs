@@ -100,13 +100,16 @@ impl MountState {
         }
         // A handle for reading would end the `Range` leases of the ranks that create one file together.
         let write = self.inspector.find_system_call(thread_id).is_some_and(SystemCall::is_writing_open);
+        let found_id = attributes.inode_id;
         loop {
             match self.pin_entry(parent_id, name, attributes, OpenOptions { write, ..OpenOptions::READ }).await {
                 Ok(None) => return Ok(attributes),
-                Ok(Some((pin, attributes))) => {
-                    self.attribute_cache.record_lookup(&attributes, thread_id);
-                    self.keep_pin(thread_id, attributes.inode_id, pin);
-                    return Ok(attributes);
+                Ok(Some((pin, pinned_attributes))) => {
+                    if pinned_attributes.inode_id != found_id {
+                        self.attribute_cache.record_lookup(&pinned_attributes, thread_id);
+                    }
+                    self.keep_pin(thread_id, pinned_attributes.inode_id, pin);
+                    return Ok(pinned_attributes);
                 }
                 // The entry has changed again. If its directory is gone, the lookup fails too.
                 Err(Error::Metadata(
@@ -132,7 +135,10 @@ impl MountState {
                 let unused_permissions = Permissions { mode: 0, user_id: 0, group_id: 0 };
                 let (file, _) = self.client.create_file(parent_id, name, unused_permissions, options).await?;
                 // The size in the reply to an open is only a lower bound.
-                let attributes = self.client.get_attributes(file.get_inode()).await?;
+                let attributes = match file.get_inode() == attributes.inode_id {
+                    true => attributes,
+                    false => self.client.get_attributes(file.get_inode()).await?,
+                };
                 Some((InodePin::File { _handle: Box::new(file) }, attributes))
             }
             FileType::SymbolicLink => {

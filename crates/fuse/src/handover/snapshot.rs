@@ -83,6 +83,7 @@ impl MountState {
             removals: _,
             // Caches, predictions and counters.
             attribute_cache: _,
+            concurrent_opens: _,
             paths: _,
             predictor: _,
             poller: _,
