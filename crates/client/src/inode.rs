@@ -123,6 +123,8 @@ struct State {
     /// The token from the last refusal of an append.
     append_token: Option<StripeToken>,
     flush_timer: Option<FlushTimer>,
+    /// Whether a task will commit the writes that a sync has only saved.
+    has_delayed_commit: bool,
     /// Number of times that the service has announced a change of the attributes.
     attribute_change_count: u64,
     /// Number of writes that failed after they had returned to the application.
@@ -152,6 +154,7 @@ impl Inode {
             write_fence: None,
             append_token: None,
             flush_timer: None,
+            has_delayed_commit: false,
             attribute_change_count: 0,
             error_count: 0,
             last_error: None,
@@ -275,7 +278,7 @@ impl Inode {
     }
 
     fn build_attribute_query(&self) -> GetAttributes {
-        GetAttributes { session_id: Some(self.session.id), inode_id: self.id }
+        GetAttributes { session_id: Some(self.session.id), inode_id: self.id, needs_only_size: false }
     }
 }
 

@@ -81,6 +81,12 @@ impl Resources {
 }
 
 impl File {
+    /// Like [`Self::sync`], and leaves no commit for later, as [`Client::find_clean_session`] requires.
+    pub async fn commit_writes(&self) -> Result<(), Error> {
+        self.sync().await?;
+        self.inode.sync(u64::MAX).await
+    }
+
     /// Waits until the cancelled lock requests are undone, and the running unlocks have ended.
     pub async fn wait_for_lock_changes(&self) {
         self.inode.wait_for_lock_changes().await;

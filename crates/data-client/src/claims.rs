@@ -3,11 +3,14 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use epochfs_protocol::claims::{ClaimOutcome, Grantor, OpenClaimTable, RequestClaim, WIDE_SHARING_COUNT};
+use epochfs_protocol::claims::{
+    ClaimOutcome, Grantor, HighestClaims, ListHighestClaims, OpenClaimTable, RequestClaim, WIDE_SHARING_COUNT,
+};
 use epochfs_runtime::{get_random_u64, get_read_executor};
 use epochfs_transport::Payload;
 use epochfs_types::Epoch;
 use futures::StreamExt;
+use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, timeout};
 
@@ -55,6 +58,18 @@ impl StorageClient {
             }
             self.wait_before_retry(map.epoch, &mut backoff).await;
         }
+    }
+
+    /// Returns the highest claims of each of `grantors`, or `None` if one is down, does not answer or lacks its table.
+    pub async fn list_highest_claims(&self, grantors: &[Grantor], min_end_offset: u64) -> Option<Vec<HighestClaims>> {
+        let map = self.get_routing(Epoch(0)).await;
+        let list_claims = async |&Grantor { server_id, table_id }: &Grantor| {
+            map.servers.get(&server_id).filter(|server| server.is_up).ok_or(())?;
+            let destination = Destination { map: &map, server_id };
+            let request = ListHighestClaims { fence: destination.build_fence(None), table_id, min_end_offset };
+            self.call_server(destination, &request, GRANTOR_TIMEOUT).await.ok().flatten().ok_or(())
+        };
+        try_join_all(grantors.iter().map(list_claims)).await.ok()
     }
 
     /// Sends `request` to the server that its fence names. A server that does not answer counts as lacking the table.

@@ -7,7 +7,7 @@
 
 use std::time::{Duration, Instant};
 
-use epochfs_client::metadata::{Attributes, EntryName, FileType, InodeId, PromptAttributes};
+use epochfs_client::metadata::{EntryName, FileType, InodeId, PromptAttributes};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
@@ -60,8 +60,8 @@ pub struct QueryStart {
 struct ThreadState {
     update_time: Instant,
     waiting_open: Option<WaitingOpen>,
-    /// The open that has looked up a file, with that file's attributes.
-    found_file: Option<(SystemCall, Attributes)>,
+    /// The open that has looked up a file, with the reply.
+    found_file: Option<(SystemCall, PromptAttributes)>,
 }
 
 #[derive(Default)]
@@ -72,7 +72,8 @@ pub struct ConcurrentOpens {
 }
 
 /// The kernel's link count of a file with several names is ordered by the time of each query.
-fn is_shareable(attributes: &Attributes) -> bool {
+fn is_shareable(reply: PromptAttributes) -> bool {
+    let attributes = reply.get_attributes();
     attributes.file_type == FileType::Regular && attributes.has_writers && attributes.link_count == 1
 }
 
@@ -88,17 +89,15 @@ impl ConcurrentOpens {
 
     /// Records that `call` has got `reply` to a lookup. The kernel repeats that lookup if it had another inode at the name.
     pub fn record_lookup(&self, thread_id: u32, call: SystemCall, open: Option<WaitingOpen>, reply: PromptAttributes) {
-        let (PromptAttributes::Current(attributes) | PromptAttributes::Committed(attributes)) = reply;
-        if call.is_open() && is_shareable(&attributes) {
-            let found_file = matches!(reply, PromptAttributes::Current(_)).then_some((call, attributes));
-            self.insert_thread(thread_id, open.filter(|open| open.has_earlier_lookup), found_file);
+        if call.is_open() && is_shareable(reply) {
+            self.insert_thread(thread_id, open.filter(|open| open.has_earlier_lookup), Some((call, reply)));
         }
     }
 
-    /// Returns the open of `thread_id` that has looked up `inode_id`, with the current attributes that it has got.
-    pub fn take_found_file(&self, thread_id: u32, inode_id: InodeId) -> Option<(SystemCall, Attributes)> {
+    /// Returns the open of `thread_id` that has looked up `inode_id`, with the reply that it has got.
+    pub fn take_found_file(&self, thread_id: u32, inode_id: InodeId) -> Option<(SystemCall, PromptAttributes)> {
         let mut threads = self.threads.lock();
-        threads.get(&thread_id)?.found_file.filter(|(_, attributes)| attributes.inode_id == inode_id)?;
+        threads.get(&thread_id)?.found_file.filter(|(_, reply)| reply.get_attributes().inode_id == inode_id)?;
         threads.remove(&thread_id)?.found_file
     }
 
@@ -109,9 +108,7 @@ impl ConcurrentOpens {
             return;
         }
         match reply {
-            Some(reply @ (PromptAttributes::Current(file) | PromptAttributes::Committed(file)))
-                if is_shareable(&file) =>
-            {
+            Some(reply) if is_shareable(reply) => {
                 if replies.len() >= CLEANUP_ENTRY_COUNT.max(replies.capacity()) {
                     replies.retain(|_, (start, _)| start.time.elapsed() < ENTRY_LIFETIME);
                 }
@@ -131,7 +128,7 @@ impl ConcurrentOpens {
         &self,
         thread_id: u32,
         waiting_open: Option<WaitingOpen>,
-        found_file: Option<(SystemCall, Attributes)>,
+        found_file: Option<(SystemCall, PromptAttributes)>,
     ) {
         let mut threads = self.threads.lock();
         if threads.len() >= CLEANUP_ENTRY_COUNT.max(threads.capacity()) {

@@ -68,11 +68,13 @@ impl MountState {
                 Err(error) => return Err(convert_error(error)),
             }
             // The other client may delete the name again.
-            let query = async { self.client.lookup(parent_id, name).await.map(PromptAttributes::Current) };
-            let attributes = match self.share_reply(&EntryName { parent_id, name: name.clone() }, query).await {
-                Ok(PromptAttributes::Current(attributes) | PromptAttributes::Committed(attributes)) => attributes,
+            let result = match self.lookup_for_opens(&EntryName { parent_id, name: name.clone() }).await {
+                Ok(PromptAttributes::Committed(file)) => self.client.get_attributes_for_open(file.inode_id).await,
+                result => result.map(PromptAttributes::get_attributes),
+            };
+            let attributes = match result {
                 Err(error) if matches!(error.get_errno(), libc::ENOENT | libc::ESTALE) => continue,
-                Err(error) => return Err(convert_error(error)),
+                result => result.map_err(convert_error)?,
             };
             request.check_access(&self.client, &attributes).await?;
             let has_set_id_bits = remove_set_id_bits(attributes.mode) != attributes.mode;

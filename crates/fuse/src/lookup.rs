@@ -115,7 +115,7 @@ impl MountState {
     ) -> Result<Attributes, Error> {
         let (parent_id, name, thread_id) = (entry.parent_id, entry.name.as_slice(), caller.thread_id);
         let open = open.filter(|open| call.is_some_and(|call| open.ends_with_lookup(call, entry)));
-        let arrival_time = Instant::now();
+        let (arrival_time, is_open) = (Instant::now(), call.is_some_and(|call| call.system_call.is_open()));
         self.deferred_creates.wait_for_name(parent_id, name).await;
         let reply = match self.query_path(parent_id, name, caller, call).await? {
             Some(None) => return Err(MetadataError::NotFound.into()),
@@ -125,7 +125,8 @@ impl MountState {
             }
             _ => match open.as_ref().and_then(|open| self.find_shared_reply(open, entry)) {
                 Some(reply) => reply,
-                None => self.share_reply(entry, self.client.lookup_promptly(parent_id, name)).await?,
+                None if is_open => self.lookup_for_opens(entry).await?,
+                None => self.client.lookup_promptly(parent_id, name).await?,
             },
         };
         call.inspect(|call| self.concurrent_opens.record_lookup(thread_id, call.system_call, open, reply));
@@ -146,18 +147,18 @@ impl MountState {
         {
             self.concurrent_opens.record_waiting_open(thread_id, open);
         }
-        self.attribute_cache.record_lookup(&attributes, thread_id);
+        // No `stat` may get the times of a lookup for an open.
+        match is_open && attributes.has_writers {
+            true => self.attribute_cache.forget_lookup(thread_id),
+            false => self.attribute_cache.record_lookup(&attributes, thread_id),
+        }
         Ok(attributes)
     }
 
-    /// Runs `query`, which looks up `entry`, and offers its result to the opens that have started before.
-    pub async fn share_reply(
-        &self,
-        entry: &EntryName,
-        query: impl Future<Output = Result<PromptAttributes, Error>>,
-    ) -> Result<PromptAttributes, Error> {
+    /// Looks `entry` up for an open, and offers the result to the other opens that have started before.
+    pub async fn lookup_for_opens(&self, entry: &EntryName) -> Result<PromptAttributes, Error> {
         let start = QueryStart { time: Instant::now(), name_version: self.paths.get_name_version(&entry.name) };
-        let result = query.await;
+        let result = self.client.lookup_for_open(entry.parent_id, &entry.name).await;
         self.concurrent_opens.record_reply(entry, start, result.as_ref().ok().copied());
         result
     }
@@ -170,14 +171,17 @@ impl MountState {
         })
     }
 
-    /// Returns the attributes for the permission check of an open, if its lookup has got current ones.
-    pub fn take_opened_file(&self, inode_id: InodeId, thread_id: u32) -> Option<Attributes> {
-        let (call, attributes) = self.concurrent_opens.take_found_file(thread_id, inode_id)?;
+    /// Returns the attributes of a file with writers, if the open of `thread_id` has looked it up and now checks them.
+    pub async fn query_opened_file(&self, inode_id: InodeId, thread_id: u32) -> Option<Result<Attributes, Error>> {
+        let (call, reply) = self.concurrent_opens.take_found_file(thread_id, inode_id)?;
+        self.inspector.find_system_call(thread_id).filter(|current_call| *current_call == call)?;
         // The kernel's size of an open file follows the client library, which may have opened it after the query.
-        let has_size = self.files.find_known_size(inode_id).is_none_or(|size| {
-            size.max(self.kernel_files.find_file(inode_id).map_or(0, |file| file.get_lower_bound())) >= attributes.size
-        });
-        (has_size && self.inspector.find_system_call(thread_id) == Some(call)).then(|| self.add_known_size(attributes))
+        let kernel_size = self.kernel_files.find_file(inode_id).map_or(0, |file| file.get_lower_bound());
+        let has_size = |size| self.files.find_known_size(inode_id).is_none_or(|known| known.max(kernel_size) >= size);
+        Some(match reply {
+            PromptAttributes::Current(attributes) if has_size(attributes.size) => Ok(self.add_known_size(attributes)),
+            _ => self.client.get_attributes_for_open(inode_id).await,
+        })
     }
 
     /// The committed size would make the kernel discard the mapped pages beyond it.

@@ -249,6 +249,14 @@ pub enum Safeguard {
     MemberIncarnation,
     /// A save of a shared file waits until the other clients have updated their external caches.
     SaveAnnouncement,
+    /// A save under a `Range` lease delays its commit only if a committed and announced size covers it.
+    AnnouncedSizeCheck,
+    /// The size query for an open asks the sessions that have had claims at earlier grantors.
+    FormerClaimQuery,
+    /// It also asks those with lower claims, if the highest ones are unused.
+    LowerClaimQuery,
+    /// The leader keeps the grantors of a widely shared file if it can reach the one that a client cannot.
+    GrantorProbe,
     /// A session that blocks others is evicted if its renewals arrive, but none of its requests.
     StallEviction,
     /// A metadata leader continues the timeouts of the sessions that were silent under earlier leaders.

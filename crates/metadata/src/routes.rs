@@ -104,7 +104,10 @@ impl Routes<'_> {
         );
         self.add_method("report_size", |leader, request: ReportSize| async move { leader.report_size(request) });
         self.add_method("announce_changes", |leader, request: AnnounceChanges| async move {
-            leader.announce_changes(request).await
+            leader.announce_changes(request).await.map(drop)
+        });
+        self.add_method("announce_changes", |leader, request: AnnounceSave| async move {
+            leader.announce_changes(request.0).await
         });
         self.add_method("announce_late_growth", |leader, request: AnnounceLateGrowth| async move {
             leader.announce_late_growth(request).await

@@ -20,6 +20,7 @@ use crate::storage::{Fence, Refusal};
 crate::define_methods! {
     170, Server: OpenClaimTable => Result<Grantor, Refusal>;
     171, Client: RequestClaim => Result<ClaimOutcome, Refusal>;
+    173, Server: ListHighestClaims => Result<Option<HighestClaims>, Refusal>;
     505, Client: GetGrantors => MetadataResponse<Option<GrantorSet>>;
     506, Client: RecallClaims => MetadataResponse<Option<Epoch>>;
     507, Client: CheckOnlyWriters => MetadataResponse<bool>;
@@ -93,6 +94,26 @@ pub struct ClaimRecall {
     pub range: Range<u64>,
 }
 
+/// Returns which sessions can have written beyond an offset, or `None` if the table is missing. It needs feature version 5.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListHighestClaims {
+    /// Only its server ID is checked.
+    pub fence: Fence,
+    /// See [`Grantor::table_id`].
+    pub table_id: u64,
+    /// The sessions whose claims all end at or below it are omitted.
+    pub min_end_offset: u64,
+}
+
+/// Upper bounds of all claims that a table has ever granted. A recall lowers none, because its holder commits nothing.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HighestClaims {
+    /// A few sessions, each with the end of its highest claim, in descending order of that.
+    pub end_offsets: Vec<(u64, SessionId)>,
+    /// No other claim ends beyond it.
+    pub other_end_offset: u64,
+}
+
 /// Returns the grantors of a file, or `None` if the session must return its `Range` leases instead.
 ///
 /// The client discards the reply if it has dropped all claims since it first sent the request. Otherwise the grantors
@@ -105,7 +126,7 @@ pub struct GetGrantors {
     pub inode_id: InodeId,
     /// The contents that the caller knows. They must be current, and stay so while any claim exists.
     pub contents: Contents,
-    /// A grantor that does not answer, or lacks its table. The reply does not include it.
+    /// A grantor that does not answer, or lacks its table. The reply includes it only if the leader can reach that table.
     pub failed_grantor: Option<Grantor>,
 }
 

@@ -14,7 +14,7 @@
 //! | 700 to 799 | [`raft`]: operators to either service; 730 to 732 are in [`service`]; from 750, the members of a service to each other |
 //! | 180 to 189, 280 to 289, 380 to 389, 480 to 489 | [`coding`]: the same parties, about coded extents |
 //! | 160, 620 | [`allocation`]: the metadata service and storage servers to each other, about reserved space |
-//! | 170, 171, 505 to 507 | [`claims`]: clients and the metadata service to storage servers, and clients to that service |
+//! | 170, 171, 173, 505 to 507 | [`claims`]: clients and the metadata service to storage servers, and clients to that service |
 //! | 190 to 199, 360, 361 | [`disks`]: operators to storage servers, and those to the map service |
 //! | 350 to 359 | [`namespace`]: the metadata service and operators to the map service |
 //! | 10,100 to 10,199 | [`relay`]: the methods from 100 to 199, through another storage server |

@@ -56,6 +56,7 @@
 //! # Size and times
 //!
 //! A writer sends a [`SizeCommit`] once its writes are saved: at `fsync`, at `close`, and when it returns a lease.
+//! Under a `Range` lease, an `fsync` may delay it if the result of an [`AnnounceSave`] covers the writes.
 //! Except in directory listings, the service returns current [`Attributes`]. It asks another session's `Exclusive`
 //! holder or the sessions that have had claims with [`Notification::QuerySize`], and the storage servers about `Uncached`
 //! writers. A client that is itself `Exclusive` merges its own uncommitted state into them.
@@ -177,6 +178,7 @@ crate::define_methods! {
     561, Client: WatchFile => MetadataResponse<StableSize>;
     562, Client: ConfirmInvalidation => MetadataResponse<()>;
     563, Client: AnnounceLateGrowth => MetadataResponse<()>;
+    564, Client: AnnounceSave => MetadataResponse<Option<StableSize>>;
     580, Client: WithLeases<Lookup> => LeasedResponse<Attributes>;
     581, Client: WithLeases<LookupPromptly> => LeasedResponse<PromptAttributes>;
     582, Client: WithLeases<LookupPath> => LeasedResponse<Vec<Option<Attributes>>>;

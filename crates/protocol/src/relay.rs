@@ -4,7 +4,7 @@ use epochfs_types::ServerId;
 use serde::{Deserialize, Serialize};
 
 use crate::allocation::{ListStoredRanges, WithholdSpace};
-use crate::claims::{OpenClaimTable, RequestClaim};
+use crate::claims::{ListHighestClaims, OpenClaimTable, RequestClaim};
 use crate::coding::{CheckFragments, PutFragment};
 use crate::storage::{
     Fence, FindNextExtent, FindStoredFiles, GetEndOffset, GetEndOffsets, LockRange, Read, Refusal, Truncate,
@@ -85,5 +85,5 @@ macro_rules! implement_relayable {
 }
 
 implement_relayable!(Truncate, GetEndOffset, GetEndOffsets, FindStoredFiles, PutFragment, CheckFragments);
-implement_relayable!(OpenClaimTable, RequestClaim, FindNextExtent);
+implement_relayable!(OpenClaimTable, RequestClaim, ListHighestClaims, FindNextExtent);
 implement_relayable!(LockRange, UnlockRange, WithholdSpace, ListStoredRanges);

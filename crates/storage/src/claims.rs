@@ -8,7 +8,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use epochfs_protocol::claims::{ClaimOutcome, Grantor, MAX_OPTIONAL_RANGE_COUNT, OpenClaimTable, RequestClaim};
+use epochfs_protocol::claims::{
+    ClaimOutcome, Grantor, HighestClaims, ListHighestClaims, MAX_OPTIONAL_RANGE_COUNT, OpenClaimTable, RequestClaim,
+};
 use epochfs_protocol::storage::{Fence, Refusal};
 use epochfs_runtime::{Safeguard, get_random_u64, is_safeguard_enabled, record_coverage};
 use epochfs_types::SessionId;
@@ -98,6 +100,15 @@ impl ClaimTables {
             record_coverage("claims: holder waited for a takeover");
             may_cancel_recalls = timeout_at(deadline, takeover).await.is_err();
         }
+    }
+
+    pub async fn handle_list_highest_claims(
+        self: Arc<Self>,
+        request: ListHighestClaims,
+    ) -> Result<Option<HighestClaims>, Refusal> {
+        self.check_receiver(&request.fence)?;
+        let (state, index) = (self.state.lock(), request.table_id.wrapping_sub(self.first_table_id));
+        Ok(state.tables.get(&index).map(|(table, _)| table.list_highest_claims(request.min_end_offset)))
     }
 
     fn decide_claim(&self, session_id: SessionId, request: &RequestClaim, may_cancel: bool) -> Option<ClaimOutcome> {

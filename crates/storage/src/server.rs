@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use epochfs_protocol::Method;
 use epochfs_protocol::allocation::{ListStoredRanges, WithholdSpace};
-use epochfs_protocol::claims::{OpenClaimTable, RequestClaim};
+use epochfs_protocol::claims::{ListHighestClaims, OpenClaimTable, RequestClaim};
 use epochfs_protocol::coding::{CheckFragments, PutFragment, ReadFragment};
 use epochfs_protocol::storage::{
     FindNextExtent, FindStoredFiles, GetEndOffset, GetEndOffsets, LockRange, Read, Truncate, UnlockRange, Write,
@@ -182,6 +182,8 @@ impl Server {
         routes.add_handler(&self.relay, Relay::handle_relayed::<UnlockRange>);
         routes.add_handler(&self.relay, Relay::handle_relayed::<OpenClaimTable>);
         routes.add_handler(&self.relay, Relay::handle_relayed::<RequestClaim>);
+        routes.add_handler(&self.relay, Relay::handle_relayed::<ListHighestClaims>);
+        routes.add_method(&self.claim_tables, ClaimTables::handle_list_highest_claims);
         routes.add_method(&self.claim_tables, ClaimTables::handle_open_table);
         routes.add_method(&self.claim_tables, ClaimTables::handle_request_claim);
         routes.add_method(&self.range_locks, RangeLocks::handle_lock_range);

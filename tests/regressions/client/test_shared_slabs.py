@@ -1,7 +1,10 @@
 """Mounts that only write a shared file buffer their writes under claims, whatever their pattern and whichever node fails."""
 
+import fcntl
 import os
 import signal
+import sys
+import termios
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -148,3 +151,77 @@ def test_more_writers_replace_the_grantors_once():
     # A grantor that is slow can cause a second replacement. One for each further mount would make three.
     assert sum_metric("metadata", "epochfs_metadata_grantor_replacements_total") in (1, 2)
     check_regions(1, b"9876543210")
+
+
+def test_saves_within_the_announced_size_need_no_commit_and_survive_an_eviction():
+    start_cluster("--servers", 3, "--mounts", 2, "--groups", 16, "--session-timeout", "10s")
+    worker, save_count = Worker(), 200
+    first, second = open_on_mounts(worker, [0, 1])
+    assert worker.evaluate_expression(f"os.pwrite({second}, b'end', {save_count}), os.fsync({second})", 120) == (
+        3,
+        None,
+    )
+    initial_count = count_metadata_requests("announce_changes")
+    saves = f"[(os.pwrite({first}, b'1', offset), os.fsync({first})) for offset in range({save_count})]"
+    assert worker.evaluate_expression(saves, 240) == [(1, None)] * save_count
+    signal_nodes(signal.SIGKILL, ["mount-0"])
+    # A delayed commit is announced too, every 5 s.
+    assert count_metadata_requests("announce_changes") - initial_count < save_count / 2
+    assert read_file(get_mount_path(1, "file")) == b"1" * save_count + b"end"
+
+
+def get_kernel_size(descriptor):
+    """Returns the size at which `sendfile` and mappings end, without a request to the mount."""
+    return int.from_bytes(fcntl.ioctl(descriptor, termios.FIONREAD, bytes(4)), sys.byteorder)
+
+
+def test_open_gets_the_size_from_the_highest_claims():
+    mount_count = 7
+    start_cluster("--servers", 3, "--mounts", mount_count, "--groups", 16, "--session-timeout", "600s")
+    worker = Worker()
+    descriptors = open_on_mounts(worker, range(mount_count))
+    for index, descriptor in enumerate(descriptors):
+        assert worker.evaluate_expression(f"os.pwrite({descriptor}, b'1', {index * 1000})", 120) == 1
+    paused_pid = get_pid("mount-1")
+    signal_processes(signal.SIGSTOP, [paused_pid])
+    opening = ThreadPoolExecutor(1).submit(os.open, get_mount_path(0, "file"), os.O_RDWR | os.O_CREAT)
+    has_returned = poll_until(opening.done, 40)
+    os.kill(paused_pid, signal.SIGCONT)
+    assert (has_returned, get_kernel_size(opening.result())) == (True, (mount_count - 1) * 1000 + 1)
+
+
+def start_call(is_blocked, function, *arguments):
+    """Starts a call in a new thread, and waits until `is_blocked` accepts the thread's directory in /proc."""
+    thread = ThreadPoolExecutor(1)
+    path = Path(f"/proc/{thread.submit(threading.get_native_id).result()}")
+    call = thread.submit(function, *arguments)
+    wait_until(lambda: is_blocked(path), 60, "a blocked call")
+    return call
+
+
+def is_waiting_for_lock(path):
+    return (path / "stat").read_text().rpartition(") ")[2].startswith("D")
+
+
+def test_opens_that_wait_for_the_directory_share_a_size_query():
+    start_cluster("--servers", 3, "--mounts", 2, "--groups", 16, "--session-timeout", "600s")
+    os.mkdir(get_mount_path(0, "job"))
+    worker, paused_pid, rank_count = Worker(), get_pid("mount-1"), 64
+    other_path, file_path = get_mount_path(0, "job/other"), get_mount_path(0, "job/file")
+    other_descriptor = os.open(other_path, os.O_WRONLY | os.O_CREAT)
+    for name in "other", "file":
+        descriptor = f"os.open('{get_mount_path(1, f'job/{name}')}', os.O_WRONLY | os.O_CREAT)"
+        assert worker.evaluate_expression(f"os.pwrite({descriptor}, bytes(1000), 0)", 120) == 1000
+    # The write waits for a claim, and the unlink for the write. That keeps the directory locked.
+    signal_processes(signal.SIGSTOP, [paused_pid])
+
+    def is_writing(path):
+        return (path / "syscall").read_text().split()[3:4] == [hex(77)]
+
+    start_call(is_writing, os.pwrite, other_descriptor, bytes(77), 0)
+    start_call(is_waiting_for_lock, os.unlink, other_path)
+    opens = [start_call(is_waiting_for_lock, os.open, file_path, os.O_RDWR | os.O_CREAT) for _ in range(rank_count)]
+    initial_count = count_metadata_requests("lookup_promptly")
+    os.kill(paused_pid, signal.SIGCONT)
+    assert [get_kernel_size(call.result(120)) for call in opens] == [1000] * rank_count
+    assert count_metadata_requests("lookup_promptly") - initial_count < rank_count / 4

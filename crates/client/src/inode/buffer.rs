@@ -31,8 +31,11 @@ pub(super) struct WriteBuffer {
 
 impl WriteBuffer {
     /// Adds a write to the overlays of the running reads. Call it before the write is added to `unsent`.
-    pub fn record_write(&mut self, offset: u64, chunks: &[Bytes]) {
-        self.burst_bytes = get_total_length(chunks) + if self.is_empty() { 0 } else { self.burst_bytes };
+    ///
+    /// With `has_other_writers`, an empty buffer shows only that one of them has called `fsync`.
+    pub fn record_write(&mut self, offset: u64, chunks: &[Bytes], has_other_writers: bool) {
+        let is_new_burst = self.is_empty() && !has_other_writers;
+        self.burst_bytes = get_total_length(chunks) + if is_new_burst { 0 } else { self.burst_bytes };
         for (read_range, overlay) in self.overlays.values_mut() {
             overlay.insert_chunks(offset, chunks, read_range);
         }
@@ -125,7 +128,7 @@ mod tests {
         let (budget, length, chunks) = (WriteBudget::new(1 << 20), text.len() as u64, [text.into()]);
         let share = budget.mark_unsent(budget.reserve_share(length).now_or_never().unwrap());
         let layout = Layout { data_id: DataId(1), stripe_size_bytes: 1 << 20 };
-        buffer.record_write(offset, &chunks);
+        buffer.record_write(offset, &chunks, false);
         assert!(buffer.unsent.add_write((layout, 0), (offset..offset + length, &chunks), share, &budget).is_empty());
     }
 

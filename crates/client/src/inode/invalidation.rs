@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 
-use epochfs_protocol::metadata::{AnnounceChanges, Growth, Lease, StableSize, WatchFile};
+use epochfs_protocol::metadata::{AnnounceChanges, AnnounceSave, Growth, Lease, StableSize, WatchFile};
 use epochfs_runtime::{Safeguard, get_random_u64, is_safeguard_enabled};
+use epochfs_types::FeatureVersion;
 
 use super::Inode;
 use super::size::ChangeCursor;
@@ -15,6 +16,8 @@ use crate::session::run_to_completion;
 pub(super) struct InvalidationState {
     /// No other client's cache lacks the changes up to this point.
     pub announced: ChangeCursor,
+    /// A size that is committed, and that all other clients' caches have.
+    pub announced_size: Option<StableSize>,
     /// Whether another client can have changed the file before this one got its current lease.
     pub was_shared: bool,
     /// The growth that waits for the next announcement.
@@ -58,7 +61,13 @@ impl Inode {
                 save_id: Some(get_random_u64()),
             };
             // The changes are saved, so the end of the session is no error.
-            self.session.resources.call_metadata(&request).await?;
+            if *self.session.feature_version.lock() >= FeatureVersion::V5 {
+                let size = self.session.resources.call_metadata(&AnnounceSave(request)).await?;
+                let known_size = &mut self.state.lock().invalidation.announced_size;
+                *known_size = size.map(|size| size.merge(*known_size)).or(*known_size);
+            } else {
+                self.session.resources.call_metadata(&request).await?;
+            }
         }
         let announced = &mut self.state.lock().invalidation.announced;
         *announced = cursor.max(*announced);

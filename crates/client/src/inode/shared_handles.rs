@@ -60,7 +60,7 @@ impl Inode {
                 Removal::OtherFilesRemain => return sync_result.unwrap_or(Ok(())),
                 Removal::NeedsSync => {
                     self.session.resources.cancelled_calls.wait_for_calls(Some(self.id)).await;
-                    sync_result = Some(self.sync(known_error_count).await);
+                    sync_result = Some(self.save(known_error_count).await);
                 }
             }
         }

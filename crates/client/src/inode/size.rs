@@ -28,6 +28,8 @@ pub(super) struct SizeState {
     pub minimum_timestamp: Timestamp,
     changed: ChangeCursor,
     committed: ChangeCursor,
+    /// The changes up to this point survive an eviction without a commit, because the committed size covers them.
+    covered: ChangeCursor,
     /// The newest attributes that the client has seen, with its own changes.
     attributes: Option<Attributes>,
     /// The latest changes of owner, mode and times, and the point from which a commit includes them.
@@ -48,6 +50,7 @@ impl SizeState {
             minimum_timestamp: Timestamp::default(),
             changed,
             committed,
+            covered: ChangeCursor::default(),
             attributes,
             deferred,
             writes: WriteTracker::default(),
@@ -101,6 +104,10 @@ impl SizeState {
         self.last_loss = self.changed;
     }
 
+    pub fn has_unreported_loss(&self) -> bool {
+        !self.is_committed(self.last_loss)
+    }
+
     /// Adds `changes` to the next commit, and returns the resulting attributes.
     pub fn defer_changes(&mut self, changes: AttributeChanges, time: Timestamp) -> Option<Attributes> {
         let attributes = self.merge_attributes(Attributes { size: self.bounds.get_size(), ..self.attributes? });
@@ -144,6 +151,16 @@ impl SizeState {
         self.committed.change_count >= cursor.change_count
     }
 
+    /// Returns whether an eviction would lose none of the changes so far.
+    pub fn is_saved(&self) -> bool {
+        self.is_committed(self.changed) || self.covered == self.changed
+    }
+
+    /// Records that the saved writes up to `cursor` lie within the committed size.
+    pub fn record_covered_writes(&mut self, cursor: ChangeCursor) {
+        self.covered = self.covered.max(cursor);
+    }
+
     /// Returns the commit of all changes so far, unless they are committed.
     pub fn build_commit(&self, epoch: Epoch) -> Option<SizeCommit> {
         let written_bytes = self.changed.written_bytes - self.committed.written_bytes;
@@ -155,7 +172,7 @@ impl SizeState {
             epoch,
             deferred_changes: self.get_uncommitted_changes(),
             freed_bytes: 0,
-            has_lost_write: !self.is_committed(self.last_loss),
+            has_lost_write: self.has_unreported_loss(),
             written_ranges: self.writes.summarize_writes(self.bounds.contents),
         })
     }

@@ -73,7 +73,9 @@ impl Session {
     }
 
     pub(super) async fn renew_directory_leases(self: &Arc<Self>, inode_id: InodeId) -> Result<(), Error> {
-        self.query_with_leases(GetAttributes { session_id: Some(self.id), inode_id }).await.map(drop)
+        self.query_with_leases(GetAttributes { session_id: Some(self.id), inode_id, needs_only_size: false })
+            .await
+            .map(drop)
     }
 
     /// Reads a directory into the cache, for as long as the session has its lease.

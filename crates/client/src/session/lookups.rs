@@ -34,6 +34,10 @@ pub(crate) enum InodeQuery {
     Entry(InodeId, Name),
     /// A [`LookupPromptly`].
     PromptEntry(InodeId, Name),
+    /// A [`GetAttributes`] with `needs_only_size`.
+    OpenedFile(InodeId),
+    /// A [`LookupPromptly`] with `needs_only_size`.
+    OpenedEntry(InodeId, Name),
 }
 
 /// An inode, and the names to look up from it. Without names, the result is that inode.
@@ -53,8 +57,10 @@ pub(super) struct Lookups {
 impl InodeQuery {
     fn build_path(&self) -> Path {
         match self {
-            Self::Attributes(inode_id) => (*inode_id, Vec::new()),
-            Self::Entry(parent_id, name) | Self::PromptEntry(parent_id, name) => (*parent_id, vec![name.clone()]),
+            Self::Attributes(inode_id) | Self::OpenedFile(inode_id) => (*inode_id, Vec::new()),
+            Self::Entry(parent_id, name) | Self::PromptEntry(parent_id, name) | Self::OpenedEntry(parent_id, name) => {
+                (*parent_id, vec![name.clone()])
+            }
         }
     }
 }
@@ -120,7 +126,7 @@ impl Session {
         self.time_round_trip(self.query_with_leases(query)).await
     }
 
-    /// Returns the result of `query`. Only [`InodeQuery::PromptEntry`] can return committed attributes.
+    /// Returns the result of `query`. Only a [`LookupPromptly`] can return committed attributes.
     pub async fn query_inode(self: &Arc<Self>, query: InodeQuery) -> InodeResult {
         let (_guard, should_batch) = self.begin_lookup();
         let is_waiting = || self.lookups.waiting_queries.get_start_time(&query).is_some();
@@ -177,13 +183,18 @@ impl Session {
     /// Sends `query` until a leader answers it, possibly with `Pending`.
     async fn attempt_inode_query(self: &Arc<Self>, query: InodeQuery) -> InodeResult {
         let session_id = Some(self.id);
+        let needs_only_size = matches!(query, InodeQuery::OpenedFile(_) | InodeQuery::OpenedEntry(..));
         let attributes = match query {
-            InodeQuery::Attributes(inode_id) => self.attempt_with_leases(GetAttributes { session_id, inode_id }).await,
-            InodeQuery::Entry(parent_id, name) => {
-                self.attempt_with_leases(Lookup { session_id, parent_id, name }).await
+            InodeQuery::Attributes(inode_id) | InodeQuery::OpenedFile(inode_id) => {
+                self.attempt_with_leases(GetAttributes { session_id, inode_id, needs_only_size }).await
             }
-            InodeQuery::PromptEntry(parent_id, name) => {
-                return self.attempt_with_leases(LookupPromptly(Lookup { session_id, parent_id, name })).await;
+            InodeQuery::Entry(parent_id, name) => {
+                self.attempt_with_leases(Lookup { session_id, parent_id, name, needs_only_size }).await
+            }
+            InodeQuery::PromptEntry(parent_id, name) | InodeQuery::OpenedEntry(parent_id, name) => {
+                return self
+                    .attempt_with_leases(LookupPromptly(Lookup { session_id, parent_id, name, needs_only_size }))
+                    .await;
             }
         };
         attributes.map(PromptAttributes::Current)

@@ -36,7 +36,7 @@ impl MountState {
     /// A failure stays on its descriptor, and prevents the snapshot.
     async fn save_open_files(&self) {
         let files = self.files.list_files();
-        join_all(files.iter().filter(|file| file.is_writable()).map(|file| file.get_file().sync())).await;
+        join_all(files.iter().filter(|file| file.is_writable()).map(|file| file.get_file().commit_writes())).await;
     }
 
     /// Does most of a pause's work while calls continue, and returns whether it took at most `max_delay`.

@@ -70,6 +70,13 @@ impl State {
 #[derive(Default)]
 pub struct WaitingWriters(Mutex<State>);
 
+impl WaitingWriters {
+    /// Records a thread that has opened the file for writing, so that a scan can find its first write.
+    pub fn record_open(&self, thread_id: u32) {
+        self.0.lock().add_candidate(thread_id, 0);
+    }
+}
+
 impl MountState {
     /// Call it at the start of the request of `thread_id` for `range`. It does not wait.
     pub(super) fn claim_for_waiting_writers(

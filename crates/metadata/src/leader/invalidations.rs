@@ -18,7 +18,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, timeout_at};
 
 use super::{Leader, RequestResult};
-use crate::state::{Event, SavedSize, State};
+use crate::state::{Event, SavedSize, State, split_failure};
 
 /// Has an entry for each open file whose save has concerned another session. Its lock follows that of the state.
 #[derive(Default)]
@@ -43,8 +43,9 @@ struct FileCaches {
     /// As of the last announcement.
     size_watchers: BTreeSet<SessionId>,
     save_count: u64,
-    /// The index of each waiting save, by its `save_id`. With a new index, each attempt could wait for new notifications.
-    save_indexes: FxHashMap<u64, u64>,
+    /// The index of each waiting save, by its `save_id`, with the size that it announces. With a new index, each attempt
+    /// could wait for new notifications.
+    save_indexes: FxHashMap<u64, (u64, Option<StableSize>)>,
     /// The notifications that are due or unconfirmed, each with the index of the first save that needs it.
     unfinished: BTreeSet<(u64, SessionId)>,
     /// The first entry of `unfinished`, and the first one of another session.
@@ -103,6 +104,11 @@ impl SessionCache {
 /// Returns whether a cache with `threshold` can be outdated even after the notifications that were sent.
 fn is_exceeded(threshold: Threshold, saved: SavedSize) -> bool {
     saved.may_shrink || threshold < Some(saved.committed.get_order_key())
+}
+
+/// Returns the committed size, unless the file is being cut.
+fn find_lasting_size(saved: SavedSize) -> Option<StableSize> {
+    (!saved.may_shrink).then_some(saved.committed)
 }
 
 impl FileCaches {
@@ -245,28 +251,33 @@ impl Invalidations {
 }
 
 impl Leader {
-    pub async fn announce_changes(&self, request: AnnounceChanges) -> RequestResult<()> {
+    /// Returns the result of an [`epochfs_protocol::metadata::AnnounceSave`].
+    pub async fn announce_changes(&self, request: AnnounceChanges) -> RequestResult<Option<StableSize>> {
         let AnnounceChanges { session_id, inode_id, save_id, .. } = request;
         let deadline = Instant::now() + INVALIDATION_TIMEOUT;
         let announcement = self.query_state(|state| {
             let is_other_holder = |id| id != session_id && state.find_returned_handle(inode_id, id).is_some();
             if !state.iter_holder_ids(inode_id).any(is_other_holder) {
-                return Ok(None);
+                // The file may have been deleted.
+                return Ok(Err(split_failure(state.get_saved_size(inode_id))?.ok().and_then(find_lasting_size)));
             }
             let (saved, mut files) = (state.get_saved_size(inode_id)?, self.notifier.invalidations.0.lock());
             let create_file =
                 || FileCaches { new_session_ids: state.iter_holder_ids(inode_id).collect(), ..FileCaches::default() };
             let file = files.entry(inode_id).or_insert_with(create_file);
-            if let Some(save_index) = save_id.and_then(|save_id| file.save_indexes.get(&save_id)) {
-                return Ok(Some((Vec::new(), *save_index, file.oldest_notifications.subscribe())));
+            if let Some(save) = save_id.and_then(|save_id| file.save_indexes.get(&save_id)) {
+                return Ok(Ok((Vec::new(), *save, file.oldest_notifications.subscribe())));
             }
-            let save_index = file.save_count;
-            file.save_indexes.extend(save_id.map(|save_id| (save_id, save_index)));
+            let save = (file.save_count, find_lasting_size(saved));
+            file.save_indexes.extend(save_id.map(|save_id| (save_id, save)));
             let events = file.notify_sessions(state, &request, saved);
             file.publish_progress();
-            Ok(Some((events, save_index, file.oldest_notifications.subscribe())))
+            Ok(Ok((events, save, file.oldest_notifications.subscribe())))
         });
-        let Some((events, save_index, mut oldest_notifications)) = announcement.await? else { return Ok(()) };
+        let (events, (save_index, size), mut oldest_notifications) = match announcement.await? {
+            Ok(announcement) => announcement,
+            Err(unshared_size) => return Ok(unshared_size),
+        };
         self.send_invalidations(events);
         let _wait = self.notifier.topics.mark_awaited(inode_id);
         // The session's own notification can wait for the call that this announcement belongs to.
@@ -276,12 +287,12 @@ impl Leader {
         if timeout_at(deadline, completion).await.is_err() {
             record_coverage("metadata_invalidation_timed_out");
             self.service.metrics.invalidation_timeouts.inc();
-            return if save_id.is_some() { Err(MetadataError::Pending.into()) } else { Ok(()) };
+            return if save_id.is_some() { Err(MetadataError::Pending.into()) } else { Ok(None) };
         }
         if let (Some(save_id), Some(file)) = (save_id, self.notifier.invalidations.0.lock().get_mut(&inode_id)) {
             file.save_indexes.remove(&save_id);
         }
-        Ok(())
+        Ok(size)
     }
 
     pub async fn announce_late_growth(&self, request: AnnounceLateGrowth) -> RequestResult<()> {

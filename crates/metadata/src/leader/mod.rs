@@ -8,6 +8,7 @@ mod allocations;
 mod awaited_reports;
 mod backup;
 mod checkpoints;
+mod claimed_sizes;
 mod confirmation;
 mod credit_queue;
 mod data_loss;

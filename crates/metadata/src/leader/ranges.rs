@@ -7,10 +7,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use epochfs_protocol::claims::{CheckOnlyWriters, GetGrantors, GrantorSet, RecallClaims, WIDE_SHARING_COUNT};
+use epochfs_protocol::claims::{CheckOnlyWriters, GetGrantors, Grantor, GrantorSet, RecallClaims, WIDE_SHARING_COUNT};
 use epochfs_protocol::metadata::{InodeId, Notification};
 use epochfs_runtime::{Safeguard, is_safeguard_enabled, record_coverage, spawn};
-use epochfs_types::{Epoch, SessionId};
+use epochfs_types::{Epoch, FeatureVersion, SessionId};
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -21,6 +21,8 @@ use super::{Leader, RequestResult};
 const SWEEP_INTERVAL: Duration = Duration::from_secs(2);
 /// A session that does not confirm within this time that it only writes counts as reading, or as paused.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_millis(500);
+/// A reported grantor that does not answer the leader within this time is replaced.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 /// The number of grantors of a file that fewer than [`WIDE_SHARING_COUNT`] sessions have open.
 const MIN_GRANTOR_COUNT: usize = 3;
 
@@ -30,6 +32,8 @@ pub type ClaimedFiles = Mutex<BTreeMap<InodeId, ClaimedFile>>;
 pub struct ClaimedFile {
     /// The sessions that can have had claims, and so may have uncommitted writes.
     session_ids: BTreeSet<SessionId>,
+    /// Those of `session_ids` that can have had claims at earlier grantors.
+    former_session_ids: BTreeSet<SessionId>,
     grantors: Grantors,
 }
 
@@ -70,9 +74,24 @@ impl Leader {
         self.claimed_files.lock().get(&inode_id).map(|file| file.session_ids.clone()).unwrap_or_default()
     }
 
+    /// Returns the file's grantors and the sessions whose writes they may not know, if those are fewer than all holders.
+    pub(super) fn find_grantors(&self, inode_id: InodeId) -> Option<(Vec<Grantor>, BTreeSet<SessionId>)> {
+        let files = self.claimed_files.lock();
+        let ClaimedFile { session_ids, former_session_ids, grantors } = files.get(&inode_id)?;
+        let Grantors::Chosen { set, .. } = grantors else { return None };
+        (set.grantors.len() + former_session_ids.len() < session_ids.len())
+            .then(|| (set.grantors.clone(), former_session_ids.clone()))
+    }
+
     pub async fn get_grantors(self: &Arc<Self>, request: GetGrantors) -> RequestResult<Option<GrantorSet>> {
-        let GetGrantors { session_id, inode_id, contents, failed_grantor } = request;
+        let GetGrantors { session_id, inode_id, contents, mut failed_grantor } = request;
         self.confirm_leadership().await?;
+        if let Some(grantor) = failed_grantor
+            && self.is_replacement_futile(inode_id, grantor).await
+        {
+            record_coverage("claims: reachable grantor kept");
+            failed_grantor = None;
+        }
         loop {
             let mut replacement = {
                 let mut files = self.claimed_files.lock();
@@ -113,6 +132,21 @@ impl Leader {
         }
     }
 
+    /// Returns whether `grantor` has its table, and its server would be a grantor again.
+    ///
+    /// The failure is then the caller's own. It may be unable to save its writes too, for which all writers would wait.
+    async fn is_replacement_futile(&self, inode_id: InodeId, grantor: Grantor) -> bool {
+        let uses_all_servers = self.claimed_files.lock().get(&inode_id).is_some_and(|file| {
+            matches!(&file.grantors, Grantors::Chosen { set, max_count: usize::MAX } if set.grantors.contains(&grantor))
+        });
+        uses_all_servers
+            && self.get_feature_version() >= FeatureVersion::V5
+            && is_safeguard_enabled(Safeguard::GrantorProbe)
+            && timeout(PROBE_TIMEOUT, self.service.storage.list_highest_claims(&[grantor], u64::MAX))
+                .await
+                .is_ok_and(|claims| claims.is_some())
+    }
+
     async fn replace_grantors(&self, inode_id: InodeId, max_count: usize) -> RequestResult<()> {
         let mut session_ids = self.list_claim_holders(inode_id);
         if !session_ids.is_empty() {
@@ -124,7 +158,9 @@ impl Leader {
         try_join_all(session_ids.into_iter().map(|id| self.query_range_holder(inode_id, id, build_recall))).await?;
         let (grantors, minimum_epoch) = self.service.storage.open_claim_tables(max_count).await;
         let grantors = Grantors::Chosen { set: GrantorSet { grantors, minimum_epoch }, max_count };
-        self.claimed_files.lock().entry(inode_id).or_default().grantors = grantors;
+        let mut files = self.claimed_files.lock();
+        let file = files.entry(inode_id).or_default();
+        (file.grantors, file.former_session_ids) = (grantors, file.session_ids.clone());
         Ok(())
     }
 

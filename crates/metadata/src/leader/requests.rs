@@ -171,7 +171,7 @@ impl Leader {
                     .map(Outcome::Demanded)
             }
             Outcome::Attributes(attributes) => {
-                match self.get_current_attributes(attributes.inode_id, Some(session_id)).await {
+                match self.get_current_attributes(attributes.inode_id, Some(session_id), false).await {
                     // The operation succeeded before the inode was deleted.
                     Err(RequestError::Refused(MetadataError::StaleInode)) => Ok(outcome),
                     result => result.map(Outcome::Attributes),
@@ -188,15 +188,18 @@ impl Leader {
 
     pub async fn get_attributes(self: &Arc<Self>, request: GetAttributes) -> RequestResult<Attributes> {
         self.confirm_leadership().await?;
-        self.get_current_attributes(request.inode_id, request.session_id).await
+        self.get_current_attributes(request.inode_id, request.session_id, request.needs_only_size).await
     }
 
-    pub async fn lookup(self: &Arc<Self>, Lookup { session_id, parent_id, name }: Lookup) -> RequestResult<Attributes> {
+    pub async fn lookup(
+        self: &Arc<Self>,
+        Lookup { session_id, parent_id, name, .. }: Lookup,
+    ) -> RequestResult<Attributes> {
         Ok(self.resolve_path(ResolvePath { session_id, start_id: parent_id, names: vec![name] }).await?.attributes)
     }
 
     pub async fn lookup_promptly(self: &Arc<Self>, request: Lookup) -> RequestResult<PromptAttributes> {
-        let (session_id, names) = (request.session_id, [request.name]);
+        let (session_id, names, needs_only_size) = (request.session_id, [request.name], request.needs_only_size);
         self.confirm_leadership().await?;
         let mut is_overdue = false;
         loop {
@@ -209,8 +212,10 @@ impl Leader {
             } else if is_overdue {
                 return Ok(PromptAttributes::Committed(attributes));
             }
-            let start_time = self.get_size_wait_start_time(attributes.inode_id, source).unwrap_or_else(Instant::now);
-            let query = self.get_current_attributes(attributes.inode_id, session_id);
+            let start_time = self
+                .get_size_wait_start_time(attributes.inode_id, source, needs_only_size)
+                .unwrap_or_else(Instant::now);
+            let query = self.get_current_attributes(attributes.inode_id, session_id, needs_only_size);
             match timeout_at(start_time + PROMPT_SIZE_TIMEOUT, query).await {
                 Ok(Err(RequestError::Refused(MetadataError::StaleInode))) => {}
                 Ok(result) => return result.map(PromptAttributes::Current),
@@ -232,7 +237,7 @@ impl Leader {
             if is_current {
                 return Ok(path);
             }
-            match self.get_current_attributes(path.attributes.inode_id, request.session_id).await {
+            match self.get_current_attributes(path.attributes.inode_id, request.session_id, false).await {
                 // The file was deleted during the size query, and its name may refer to another one now.
                 Err(RequestError::Refused(MetadataError::StaleInode)) => continue,
                 result => return Ok(ResolvedPath { attributes: result?, ..path }),

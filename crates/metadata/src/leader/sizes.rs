@@ -1,5 +1,6 @@
 //! Finds the current size of a file that has writers.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use epochfs_protocol::metadata::{Attributes, Contents, InodeId, Notification, ReportSize, SizeCommit};
@@ -16,7 +17,15 @@ use crate::state::{EndOffset, Event, SizeReport, SizeSource, Topic};
 #[derive(Default)]
 pub struct SizeQueries {
     shared: SharedQueries<SizeReport>,
+    /// The queries of files under claims for callers that need only the size.
+    shared_without_times: SharedQueries<SizeReport>,
     pub awaited_reports: AwaitedReports,
+}
+
+impl SizeQueries {
+    fn select_queries(&self, omits_times: bool) -> &SharedQueries<SizeReport> {
+        if omits_times { &self.shared_without_times } else { &self.shared }
+    }
 }
 
 /// Returns what the storage servers would report about the writes of `commit`.
@@ -28,21 +37,22 @@ pub(super) fn summarize_commit(commit: SizeCommit) -> WriteSummary {
 }
 
 impl Leader {
-    /// Returns attributes that include every write that returned before the call.
+    /// Returns attributes that include every write that returned before the call, with `needs_only_size` in their size.
     pub(super) async fn get_current_attributes(
         self: &Arc<Self>,
         inode_id: InodeId,
         session_id: Option<SessionId>,
+        needs_only_size: bool,
     ) -> RequestResult<Attributes> {
         loop {
-            let mut attributes = self.read_state(|state| {
-                state
-                    .is_size_committed(inode_id, session_id)
-                    .then(|| state.get_committed_attributes(inode_id))
-                    .transpose()
+            let (source, mut attributes) = self.read_state(|state| {
+                let source = state.get_size_source(inode_id, session_id);
+                let attributes = (source == SizeSource::Committed).then(|| state.get_committed_attributes(inode_id));
+                Ok((source, attributes.transpose()?))
             })?;
             if attributes.is_none()
-                && let Some(report) = self.join_size_query(inode_id).await
+                && let Some(report) =
+                    self.join_size_query(inode_id, needs_only_size && source == SizeSource::Claims).await
             {
                 attributes = self.read_state(|state| state.merge_size_report(inode_id, report))?;
             }
@@ -65,7 +75,7 @@ impl Leader {
         });
         if source.await? == SizeSource::Storage
             && !is_grow_only
-            && let Some(SizeReport::Shared(end_offset)) = self.join_size_query(inode_id).await
+            && let Some(SizeReport::Shared(end_offset)) = self.join_size_query(inode_id, false).await
         {
             return Ok(Some(end_offset));
         }
@@ -79,20 +89,28 @@ impl Leader {
     }
 
     /// Returns the time since which the file, or its `source`, has had a size query without an answer.
-    pub(super) fn get_size_wait_start_time(&self, inode_id: InodeId, source: SizeSource) -> Option<Instant> {
+    pub(super) fn get_size_wait_start_time(
+        &self,
+        inode_id: InodeId,
+        source: SizeSource,
+        needs_only_size: bool,
+    ) -> Option<Instant> {
         match source {
             SizeSource::Holder(session_id) => self.size_queries.awaited_reports.get_oldest_start_time(session_id),
-            _ => self.size_queries.shared.get_start_time(&inode_id),
+            _ => self
+                .size_queries
+                .select_queries(needs_only_size && source == SizeSource::Claims)
+                .get_start_time(&inode_id),
         }
     }
 
     /// Returns the report of a query that starts after this call, or `None` if the caller must check the state again.
-    async fn join_size_query(self: &Arc<Self>, inode_id: InodeId) -> Option<SizeReport> {
-        let run_query = move |leader: Arc<Self>| async move { leader.query_size(inode_id).await };
-        self.join_query(&self.size_queries.shared, inode_id, run_query).await
+    async fn join_size_query(self: &Arc<Self>, inode_id: InodeId, omits_times: bool) -> Option<SizeReport> {
+        let run_query = move |leader: Arc<Self>| async move { leader.query_size(inode_id, omits_times).await };
+        self.join_query(self.size_queries.select_queries(omits_times), inode_id, run_query).await
     }
 
-    async fn query_size(&self, inode_id: InodeId) -> RequestResult<Option<SizeReport>> {
+    async fn query_size(&self, inode_id: InodeId, omits_times: bool) -> RequestResult<Option<SizeReport>> {
         let (source, has_uncached_writer, attributes) = self.read_state(|state| {
             let source = state.get_size_source(inode_id, None);
             Ok((source, state.has_uncached_writer(inode_id), state.get_committed_attributes(inode_id)?))
@@ -101,7 +119,10 @@ impl Leader {
         match (source, attributes.contents) {
             (SizeSource::Holder(session_id), _) => self.query_holder(inode_id, session_id).await,
             (SizeSource::Claims, Some(contents)) => {
-                let mut end_offset = self.query_claim_holders(inode_id, contents).await?;
+                let mut end_offset = match omits_times {
+                    true => self.query_claimed_size(inode_id, contents).await?,
+                    false => self.query_all_claims(inode_id, contents).await?,
+                };
                 if has_uncached_writer {
                     end_offset.writes = end_offset.writes.merge(self.query_end_offset(contents, false).await?.writes);
                 }
@@ -122,10 +143,19 @@ impl Leader {
         Ok(report.await?.map(SizeReport::Holder))
     }
 
-    /// Summarizes the uncommitted writes under claims. A session commits its writes before its `Range` lease ends.
-    async fn query_claim_holders(&self, inode_id: InodeId, contents: Contents) -> RequestResult<EndOffset> {
+    pub(super) async fn query_all_claims(&self, inode_id: InodeId, contents: Contents) -> RequestResult<EndOffset> {
+        self.query_claim_holders(inode_id, contents, self.list_claim_holders(inode_id)).await
+    }
+
+    /// Summarizes the uncommitted writes of `session_ids`. A session commits its writes before its `Range` lease ends.
+    pub(super) async fn query_claim_holders(
+        &self,
+        inode_id: InodeId,
+        contents: Contents,
+        session_ids: BTreeSet<SessionId>,
+    ) -> RequestResult<EndOffset> {
         let build_query = |query_id| Notification::QuerySize { inode_id, query_id };
-        let holder_ids = self.list_claim_holders(inode_id).into_iter();
+        let holder_ids = session_ids.into_iter();
         let reports = try_join_all(holder_ids.map(|id| self.query_range_holder(inode_id, id, build_query))).await?;
         let commits = reports.into_iter().flatten().filter(|commit| commit.contents == contents);
         let summaries = commits.map(summarize_commit);

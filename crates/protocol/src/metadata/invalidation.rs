@@ -76,6 +76,12 @@ pub struct AnnounceChanges {
     pub save_id: Option<u64>,
 }
 
+/// Like [`AnnounceChanges`] with a `save_id`. It needs feature version 5.
+///
+/// Returns a size that is committed and that the other sessions' caches have, unless the file is being cut or is deleted.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AnnounceSave(pub AnnounceChanges);
+
 /// Returns when the other sessions that watch the size have received `growth`, or have ended. It waits for no cache.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct AnnounceLateGrowth {

@@ -15,6 +15,9 @@ pub struct Lookup {
     pub parent_id: InodeId,
     /// The entry.
     pub name: Name,
+    /// See [`GetAttributes::needs_only_size`]. Only a [`LookupPromptly`] uses it.
+    #[serde(with = "epochfs_types::since_v5")]
+    pub needs_only_size: bool,
 }
 
 /// Like [`Lookup`], but waits only briefly for the size of a file that has writers. A mount's kernel locks the directory
@@ -29,6 +32,14 @@ pub enum PromptAttributes {
     Current(Attributes),
     /// The attributes without the writers' uncommitted changes. [`GetAttributes`] waits for those.
     Committed(Attributes),
+}
+
+impl PromptAttributes {
+    /// Returns the attributes of either kind.
+    pub fn get_attributes(self) -> Attributes {
+        let (Self::Current(attributes) | Self::Committed(attributes)) = self;
+        attributes
+    }
 }
 
 /// Returns whether each of `entries` refers to `inode_id`, all in one state. It needs feature version 4.
@@ -95,6 +106,10 @@ pub struct GetAttributes {
     pub session_id: Option<SessionId>,
     /// The inode.
     pub inode_id: InodeId,
+    /// Whether the times and the allocated bytes may omit uncommitted writes under claims, as for an open. The service
+    /// then asks only the sessions whose claims can determine the size.
+    #[serde(with = "epochfs_types::since_v5")]
+    pub needs_only_size: bool,
 }
 
 /// Returns a directory's entries in cookie order, without `.` and `..`.

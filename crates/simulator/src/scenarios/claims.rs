@@ -4,9 +4,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use epochfs_client::{File, OpenOptions};
+use epochfs_client::{Client, File, OpenOptions};
+use epochfs_protocol::claims::WIDE_SHARING_COUNT;
 use futures::future::{join, join_all};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::administration::make_groups_idle;
 use super::{FAULT_PERIOD, run_without_error};
@@ -125,4 +126,81 @@ pub(super) async fn contended_claims(injector: Arc<Injector>) {
         writer.save_writes().await;
     };
     join_all(writers.iter().map(overwrite_ranges)).await;
+}
+
+pub(super) fn use_many_clients(settings: &mut Settings) {
+    use_idle_pool(settings);
+    settings.client_count = WIDE_SHARING_COUNT;
+}
+
+/// The size for an open includes each returned write: also one whose grantor was replaced, and one below unused claims.
+pub(super) async fn sizes_for_opens_of_a_claimed_file(injector: Arc<Injector>) {
+    const PATH: &str = "/claimed";
+    let (cluster, world) = (&injector.cluster, &injector.cluster.world);
+    let nodes = cluster.list_nodes(&[NodeKind::Client]);
+    let mut writers = vec![Writer::open(&nodes[0], PATH).await, Writer::open(&nodes[1], PATH).await];
+    let inode_id = writers[0].file.get_inode();
+    let check_size = async |expected_size: u64| {
+        let query = |client: Client| async move { client.get_attributes_for_open(inode_id).await };
+        let size = run_without_error(&nodes[WIDE_SHARING_COUNT - 1], query).await.size;
+        assert_eq!(size, expected_size, "wrong size for an open of {PATH}");
+    };
+    writers[0].write_text(1000, "x").await;
+    injector.power_off_nodes(&cluster.list_nodes(&[NodeKind::Storage]), STEP_TIME).await;
+    writers[1].write_text(1, "x").await;
+    for (index, node) in nodes[..WIDE_SHARING_COUNT - 1].iter().enumerate().skip(2) {
+        writers.push(Writer::open(node, PATH).await);
+        writers[index].write_text(index as u64, "x").await;
+    }
+    let mut size = 1001;
+    check_size(size).await;
+    for _ in 0..20 {
+        for writer in writers.iter().filter(|_| world.draw_bool(0.3)) {
+            let (file, offset) = (writer.file.clone(), world.draw_value(size..size + (1 << 20)));
+            let claim_ahead = |_| async move {
+                file.claim_ahead(Vec::from_iter(std::iter::once(offset..offset + 1)));
+                Ok(())
+            };
+            run_without_error(&writer.node, claim_ahead).await;
+        }
+        let (writer, offset) = (&writers[world.draw_value(0..writers.len())], world.draw_value(0..size + (1 << 19)));
+        writer.write_text(offset, "x").await;
+        size = size.max(offset + 1);
+        if world.draw_bool(0.2) {
+            writer.save_writes().await;
+        }
+        check_size(size).await;
+    }
+    assert!(world.get_coverage_count("size: asked the grantors") > 0, "each size query has asked all writers");
+}
+
+/// One writer can reach neither its grantors nor the servers of its unsaved write. The others do not wait for it.
+pub(super) async fn cut_off_writer_of_a_widely_shared_file(injector: Arc<Injector>) {
+    const OUTAGE_TIME: Duration = Duration::from_secs(30);
+    let mut writers = Vec::new();
+    for node in injector.cluster.list_nodes(&[NodeKind::Client]) {
+        writers.push(Writer::open(&node, "/wide").await);
+    }
+    for (index, writer) in writers.iter().enumerate() {
+        writer.write_text(index as u64, "x").await;
+    }
+    let write_during_outage = async {
+        let start_time = Instant::now();
+        let write_cut_off = async {
+            sleep(STEP_TIME).await;
+            writers[0].write_text(0, "y").await;
+            writers[0].write_text(100, "y").await;
+        };
+        let write_others = async {
+            for offset in 200..220 {
+                sleep(STEP_TIME).await;
+                writers[1].write_text(offset, "z").await;
+            }
+            assert!(start_time.elapsed() < OUTAGE_TIME, "a write has waited for a client that is cut off");
+        };
+        join(write_cut_off, write_others).await
+    };
+    let nodes = [writers[0].node.clone()];
+    join(injector.isolate_nodes(&nodes, &[NodeKind::Storage], sleep(OUTAGE_TIME)), write_during_outage).await;
+    join_all(writers.iter().map(Writer::save_writes)).await;
 }

@@ -158,6 +158,29 @@ pub(super) async fn saves_beside_external_caches(injector: Arc<Injector>) {
     check_caches(&files[1..], &expected).await;
 }
 
+/// Writers under claims save without a commit. The caches have the end of each save, and a crash loses no saved byte.
+pub(super) async fn saves_within_the_announced_size(injector: Arc<Injector>) {
+    let (cluster, world) = (&injector.cluster, &injector.cluster.world);
+    let mut files = Vec::new();
+    for node in cluster.list_nodes(&[NodeKind::Client]) {
+        files.push(OpenFile::open(node, OpenOptions::CREATE).await);
+    }
+    let (inode_id, mut expected) = (files[0].file.get_inode(), Vec::new());
+    for value in 1..=SAVE_COUNT {
+        let (index, size) = (world.draw_value(0..2), expected.len());
+        let offset = if world.draw_bool(0.2) { size } else { world.draw_value(0..=size) };
+        files[index].save_write(&mut expected, offset, vec![value; 100]).await;
+        let cached_size = files[2].cache.update_file(inode_id, |cached| cached.size);
+        assert!(cached_size >= offset as u64 + 100, "stale size of {PATH} after a save");
+    }
+    files[0].save_write(&mut expected, 0, vec![0; 100]).await;
+    files[0].node.machine.lose_power();
+    assert!(world.get_coverage_count("sync: commit delayed") > 0, "each save of {PATH} has sent a commit");
+    let file = files[1].file.clone();
+    let data = run_without_error(&files[1].node, |_| async move { file.read(0, 1 << 20).await }).await;
+    assert!(data.concat() == expected, "the eviction of a writer has changed saved bytes of {PATH}");
+}
+
 /// Opens the file `name` repeatedly, so that the last open needs no handle.
 async fn open_without_handle(node: &Node, directory_id: InodeId, name: &'static str) -> File {
     sleep(Duration::from_secs(2)).await;

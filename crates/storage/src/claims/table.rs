@@ -3,9 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use epochfs_protocol::claims::{ClaimOutcome, ClaimRecall, RequestClaim};
+use epochfs_protocol::claims::{ClaimOutcome, ClaimRecall, HighestClaims, RequestClaim};
 use epochfs_types::SessionId;
 use rangemap::RangeMap;
+
+/// Upper limit of [`HighestClaims::end_offsets`].
+const MAX_HIGHEST_CLAIM_COUNT: usize = 16;
 
 #[derive(Default)]
 pub struct ClaimTable {
@@ -14,6 +17,7 @@ pub struct ClaimTable {
     /// By the end of the region and the holder. The holder has been granted no byte of a recall since its creation.
     recalls: BTreeMap<(u64, SessionId), Vec<ClaimRecall>>,
     last_recall_id: u64,
+    highest_claims: HighestClaims,
 }
 
 impl ClaimTable {
@@ -51,7 +55,7 @@ impl ClaimTable {
                     self.recalls.remove(&own_key);
                 }
             }
-            self.claims.insert(required_range.clone(), session_id);
+            self.insert_claim(required_range.clone(), session_id);
         }
 
         let recall_offsets = self.recalls.get(&own_key).into_iter().flatten().map(|recall| recall.range.start);
@@ -62,9 +66,27 @@ impl ClaimTable {
             if end_offset <= range.start {
                 break;
             }
-            self.claims.insert(range.start..range.end.min(end_offset), session_id);
+            self.insert_claim(range.start..range.end.min(end_offset), session_id);
         }
         Some(ClaimOutcome::Granted(end_offset))
+    }
+
+    /// Omits the sessions whose claims all end at or below `min_end_offset`.
+    pub fn list_highest_claims(&self, min_end_offset: u64) -> HighestClaims {
+        let mut claims = self.highest_claims.clone();
+        claims.end_offsets.retain(|(end_offset, _)| *end_offset > min_end_offset);
+        claims
+    }
+
+    fn insert_claim(&mut self, range: Range<u64>, session_id: SessionId) {
+        let HighestClaims { end_offsets, other_end_offset } = &mut self.highest_claims;
+        let index = end_offsets.iter().position(|(_, holder_id)| *holder_id == session_id);
+        let end_offset = index.map_or(0, |index| end_offsets.remove(index).0).max(range.end);
+        end_offsets.insert(end_offsets.partition_point(|(offset, _)| *offset > end_offset), (end_offset, session_id));
+        if end_offsets.len() > MAX_HIGHEST_CLAIM_COUNT {
+            *other_end_offset = end_offsets.pop().map_or(0, |(offset, _)| offset).max(*other_end_offset);
+        }
+        self.claims.insert(range, session_id);
     }
 
     /// Returns a recall that covers `range`.
@@ -165,6 +187,20 @@ mod tests {
         assert_eq!(claim_range(&mut table, 2, 50..60, &recalls), []);
         assert_eq!(list_claims(&table), [(0..50, 1), (50..60, 2), (100..200, 3)]);
         assert_eq!(table.count_entries(), 3);
+    }
+
+    #[test]
+    fn highest_claims_bound_every_claim_that_was_granted() {
+        let mut table = ClaimTable::default();
+        let session_count = MAX_HIGHEST_CLAIM_COUNT as u64 + 2;
+        for session in (1..=session_count).rev() {
+            claim_range(&mut table, session, session * 10..session * 10 + 5, &[]);
+        }
+        claim_range(&mut table, session_count, 0..1, &[]);
+        let recalls = claim_range(&mut table, 1, 180..181, &[]);
+        assert_eq!(claim_range(&mut table, 1, 180..181, &recalls), []);
+        let end_offsets = vec![(185, SessionId(session_count)), (181, SessionId(1))];
+        assert_eq!(table.list_highest_claims(175), HighestClaims { end_offsets, other_end_offset: 35 });
     }
 
     #[test]
