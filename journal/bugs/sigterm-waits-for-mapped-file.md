@@ -6,6 +6,6 @@
 
 **Cause.** The mount dropped all pages before it closed the client, and those of that file waited for the truncation.
 
-**Fix.** It saves all open files while it drops the pages. Its end still waits for the paused mount's eviction.
+**Fix.** It saves all open files concurrently, every 0.5 s, while it drops the pages. One sequential pass stopped at a file that the paused mount had open, and missed later writes. Its end still waits for the paused mount's eviction.
 
 **Tests.** `test_sigterm_saves_beside_a_blocked_truncation_of_a_mapped_file`.

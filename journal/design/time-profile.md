@@ -9,7 +9,9 @@ On one machine, all servers and mounts share 32 cores, one memory bus and a loop
 2. Whether throughput grows with the servers at 20 mounts each, and which fraction of plain TCP it reaches.
 3. What a replacement and a power loss cost over a network.
 
-The first needs the largest cluster available. The others need at most 48 servers, each on its own machine.
+4. Whether the servers' grants end the collapse on slow links, and what they and the batched opens cost or gain over real round trips, beside release 0.4.0 on the same machines.
+
+The fourth needs 60 servers and 1,200 mounts, the size that showed the collapse. The first needs the largest cluster available. The others need at most 48 servers, each on its own machine.
 
 ## The first table
 

@@ -6,12 +6,14 @@ use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use epochfs_client::Client;
 use epochfs_runtime::{Task, spawn_owned};
 use fuser::Session;
-use futures::FutureExt;
+use futures::future::join_all;
 use tokio::sync::oneshot;
+use tokio::time::{sleep, timeout};
 
 use crate::aborted_connection::drop_pages_through_processes;
 use crate::commands::Locator;
@@ -24,6 +26,9 @@ use crate::kernel_settings::{PREFERRED_PAGE_COUNT, choose_request_limit, is_supp
 use crate::mount_state::MountState;
 use crate::page_guard::GuardTable;
 use crate::watchdog::Watchdog;
+
+/// How often an ending mount saves its files while it waits to drop their pages.
+const FINAL_SAVE_INTERVAL: Duration = Duration::from_millis(500);
 
 const MAX_THREAD_COUNT: usize = 8;
 
@@ -234,9 +239,17 @@ impl Mount {
         };
         self.state.notifier.final_drop.set(()).ok();
         // The pages of one file can wait for another mount. The close of the client reports the errors.
+        let save_files = async {
+            loop {
+                let files = self.state.files.list_unsaved_files();
+                let saves = join_all(files.iter().map(|file| file.get_file().sync()));
+                tokio::join!(timeout(FINAL_SAVE_INTERVAL, saves), sleep(FINAL_SAVE_INTERVAL)).0.ok();
+            }
+        };
         tokio::select! {
+            biased;
             () = self.state.close_page_cache() => {}
-            () = self.state.sync_all_files().then(|_| std::future::pending()) => {}
+            () = save_files => {}
         }
         result.map_err(|error| MountError::Failed(self.mount_point, error))
     }

@@ -91,9 +91,11 @@ def test_sigterm_saves_beside_a_blocked_truncation_of_a_mapped_file():
     time.sleep(2)
     assert writer.evaluate_expression(f"os.write({output}, b'x' * 100000)") == 100000
     signal_nodes(signal.SIGTERM, ["mount-0"])
+    time.sleep(1)
+    later_bytes = 1000 if writer.evaluate_expression(f"os.write({output}, b'x' * 1000)") == 1000 else 0
     # A service manager kills the process after its timeout.
     poll_until(lambda: not get_pid("mount-0"), 30)
     signal_nodes(signal.SIGKILL, ["mount-0"])
     signal_nodes(signal.SIGCONT, ["mount-1"])
     run_epochfs("client", "evict", *list_session_ids("mount-0"))
-    assert len(read_file(get_mount_path(2, "output"))) == 100000
+    assert len(read_file(get_mount_path(2, "output"))) == 100000 + later_bytes

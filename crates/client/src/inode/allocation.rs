@@ -108,15 +108,27 @@ impl Inode {
             // The probes miss buffered writes, which would then count twice.
             run_until_withdrawn(self.save_writes()).await?;
         }
-        let data_id = self.get_layout().data_id;
-        let stored_ranges = match needs_probes {
-            true => run_until_withdrawn(self.list_stored_ranges(range.clone())).await?,
-            false => Vec::new(),
+        let (data_id, is_zeroed) = (self.get_layout().data_id, is_zeroed && needs_probes);
+        let mut request = Allocate {
+            inode_id: self.id,
+            range: range.clone(),
+            stored_ranges: Vec::new(),
+            data_id,
+            grant: None,
+            is_zeroed,
         };
-        let is_zeroed = is_zeroed && needs_probes;
-        self.send_allocation(Allocate { inode_id: self.id, range, stored_ranges, data_id, grant: None, is_zeroed })
-            .await
-            .map(|()| true)
+        // The span of the file's allocations usually has no gap, so a range within it needs no probes.
+        let is_within_span = self.get_known_attributes().is_some_and(|known| {
+            known.allocation.start_offset <= range.start && range.end <= known.allocation.end_offset
+        });
+        if is_within_span || !needs_probes {
+            match self.send_allocation(request.clone()).await {
+                Err(Error::Metadata(MetadataError::NoSpace | MetadataError::QuotaExceeded)) if needs_probes => {}
+                result => return result.map(|()| true),
+            }
+        }
+        request.stored_ranges = run_until_withdrawn(self.list_stored_ranges(range)).await?;
+        self.send_allocation(request).await.map(|()| true)
     }
 
     async fn send_allocation(&self, request: Allocate) -> Result<(), Error> {
@@ -148,9 +160,8 @@ impl Inode {
     /// Returns parts of `range` that have data. An omitted part is reserved without need until it is written again.
     async fn list_stored_ranges(&self, range: Range<u64>) -> Vec<Range<u64>> {
         let Some(known) = self.get_known_attributes() else { return Vec::new() };
-        let is_allocated = known.allocation.start_offset <= range.start && range.end <= known.allocation.end_offset;
         let range = range.start..range.end.min(self.get_latest_size());
-        if is_allocated || range.is_empty() || known.allocated_bytes == 0 && !self.state.lock().size.has_written() {
+        if range.is_empty() || known.allocated_bytes == 0 && !self.state.lock().size.has_written() {
             return Vec::new();
         }
         let stored_ranges = self.probe_stored_ranges(range).await.0;

@@ -14,7 +14,6 @@ use tokio::time::{sleep, timeout};
 use super::Inode;
 use crate::Error;
 use crate::call_token::run_until_withdrawn;
-use crate::read_ahead::ReadPlan;
 use crate::session::CreditGuard;
 
 /// A demand for a lease can commit the writes, and then keep a sync waiting for other clients.
@@ -86,21 +85,6 @@ impl Inode {
             guard = Some(self.session.spend_quota_credit(request).await?);
         }
         Ok(guard)
-    }
-
-    /// Returns the ranges of `data` that a write at `offset` would change. None of them has both a hole and saved data.
-    pub async fn list_changed_parts(self: &Arc<Self>, offset: u64, data: &[u8]) -> Result<Vec<Range<usize>>, Error> {
-        let old_data = self.read(offset..offset + data.len() as u64, &ReadPlan::default()).await?.concat();
-        let range = offset..offset + old_data.len() as u64;
-        let stored_ranges = self.probe_stored_ranges(range.clone()).await.0;
-        let parts = stored_ranges.overlapping(&range).cloned().chain(stored_ranges.gaps(&range));
-        let find_changed_span = |part: Range<u64>| {
-            let indexes = (part.start.max(offset) - offset) as usize..(part.end.min(range.end) - offset) as usize;
-            let mut changed_indexes = indexes.filter(|&index| data[index] != old_data[index]);
-            let first_index = changed_indexes.next()?;
-            Some(first_index..changed_indexes.next_back().unwrap_or(first_index) + 1)
-        };
-        Ok(parts.filter_map(find_changed_span).collect())
     }
 
     async fn refresh_quota(self: &Arc<Self>, old_quota_id: Option<InodeId>) -> Result<Option<InodeId>, Error> {
