@@ -12,7 +12,10 @@ Each batch asked every server about all of its groups.
 4,096 files. A session that closed cleanly with many open files had the same long apply, and has the same bound.
 [The design](../design/dead-clients.md#releases-and-trims) has the measurements.
 
-**Tests.** `tests/regressions/overload/test_trims_after_eviction.py`; the scenario `eviction_with_many_files`, which fails without `AwaitedFilesFirst`; the unit tests
+**Failed attempt.** A model tester found that the delay of the other trims made writes fail with `EDQUOT` for 10 s: a sparse file counted with its whole size, and was not
+measured before its trim. A trim changes nothing below the size, so such a file is now measured at once.
+
+**Tests.** `test_trims_after_eviction.py` and `test_quota_before_trim.py` in `tests/regressions/overload`; the scenario `eviction_with_many_files`, which fails without `AwaitedFilesFirst`; the unit tests
 `each_step_releases_a_bounded_number_of_files_and_first_the_awaited_ones` and `file_without_a_holder_has_its_size_and_is_deleted_before_its_trim`.
 
 **Cost.** A trim that nobody waits for can start 10 s later, and its file's unsaved bytes occupy space until then. An evicted session's quota credits end

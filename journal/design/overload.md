@@ -28,7 +28,6 @@ The cases are in `tests/regressions/overload`. They ran on a development build w
 | [Reads](../bugs/read-queue-collapses.md) | 3 servers; a queue of 84 s | Unfinished when the servers had read 1.1 times the bytes. So was the control run with a short queue, so repair this case first |
 | [Puts](../bugs/put-queue-collapses.md) | 12 servers; a queue of 140 s, but not one of 87 s | Three copies after two timeouts |
 | [Congestion](../bugs/congestion-replicates-writes.md) | 12 servers with 250 KB/s; 96 clients, but not 32 | Three copies. The links need 21 s |
-| [A dead job](../bugs/trims-block-files-after-eviction.md) | 2,049 open files | The awaited file is trimmed last |
 
 The cases end at the first sign of their bug, and none checks exclusions or epochs. A pass is necessary, but no proof. The case of congestion drops
 packets with a token bucket and has no queue; also test with `tbf` behind a bridge, because TCP learns of a drop in its own device's queue.
@@ -74,4 +73,4 @@ dropping a silent grant after a fixed 300 ms; and grants for replies without the
 5. Report saturation, bound the map's rate of change, and delete the timeout extensions that steps 2 to 4 replace.
 6. Put a window on each client's metadata requests, and restore the deadline of 0.5 s. Then let renewals and other requests share their knowledge of the leader again.
 
-The dead job is independent of these, and can be done beside them: trim awaited files first, delete without a trim, and bound each apply by its files, which needs a feature version.
+[Dead clients](dead-clients.md) are independent of these.

@@ -4,6 +4,8 @@ use epochfs_protocol::metadata::InodeId;
 use futures::future::BoxFuture;
 
 /// A cache whose sizes of open files are used without a lease, such as a kernel's. Its data needs a [`crate::LeaseGuard`].
+///
+/// It must take each file's first size from the open, because a save within that size need not be announced to it.
 pub trait ExternalCache: Send + Sync {
     /// Makes the file's size at least `size`.
     ///

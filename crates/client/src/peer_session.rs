@@ -3,6 +3,7 @@
 //! The new client copies the peer's locks, so both hold them until one of the sessions is ended. A failure of either
 //! client at any moment thus loses no lock.
 
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use epochfs_protocol::metadata::{CloseSession, Lock};
@@ -52,7 +53,8 @@ impl Client {
         self.get_resources().wait_for_peers().await;
     }
 
-    /// Like [`Self::close`], but once all changes are saved it waits at most `timeout` for the metadata service.
+    /// Like [`Self::close`], but once all changes are saved it waits at most `timeout` for the metadata service, and for other
+    /// clients' caches.
     ///
     /// It returns false if the session then has to time out, as after a crash.
     pub async fn close_within(&self, timeout: Duration) -> Result<bool, Error> {
@@ -69,7 +71,7 @@ impl Client {
         tokio::select! {
             biased;
             result = self.close() => result.map(|()| true),
-            () = give_up => Ok(false),
+            () = give_up => Ok(session.is_closed.load(Ordering::Relaxed)),
         }
     }
 }

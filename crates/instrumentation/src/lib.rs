@@ -265,6 +265,8 @@ pub enum Safeguard {
     SilenceEnd,
     /// The files for which a request waits are released and trimmed before the other files of evicted sessions.
     AwaitedFilesFirst,
+    /// A save does not wait for a session that has known a size that covers it since its open.
+    OpenedSize,
     /// The calls that drop a kernel's pages omit the pages of held reads.
     HeldReadExclusion,
     /// A truncation is answered during a recall, because the kernel writes no dirty page until then.

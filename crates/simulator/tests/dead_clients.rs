@@ -25,3 +25,8 @@ fn eviction_before_the_expiry_of_a_renewal_is_detected() {
 fn delayed_trim_of_an_awaited_file_is_detected() {
     require_failure(Safeguard::AwaitedFilesFirst, "eviction_with_many_files", "no progress");
 }
+
+#[test]
+fn needless_wait_for_a_paused_client_is_detected() {
+    require_failure(Safeguard::OpenedSize, "saves_within_the_size_beside_a_paused_client", "no progress");
+}

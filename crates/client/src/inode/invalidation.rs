@@ -28,7 +28,7 @@ pub(super) struct InvalidationState {
 
 impl Inode {
     /// Like [`Self::announce_save`], unless all committed changes are announced.
-    pub(super) async fn announce_commits(self: &Arc<Self>) -> Result<(), Error> {
+    pub async fn announce_commits(self: &Arc<Self>) -> Result<(), Error> {
         let (cursor, is_unshared) = {
             let state = self.state.lock();
             (state.size.get_committed_cursor(), state.is_unshared)

@@ -48,6 +48,12 @@ impl Inode {
         self.finish_sync(result.await).await
     }
 
+    /// Like [`Self::sync`], but it does not wait for the other clients' caches.
+    pub async fn sync_without_announcement(self: &Arc<Self>, known_error_count: u64) -> Result<(), Error> {
+        let result = self.sync_without_trim(known_error_count).await;
+        self.trim_lost_writes().await.and(result)
+    }
+
     async fn finish_sync(self: &Arc<Self>, result: Result<(), Error>) -> Result<(), Error> {
         self.trim_lost_writes().await?;
         result.and(self.announce_commits().await)

@@ -9,7 +9,7 @@ use epochfs_protocol::metadata::{
     AnnounceChanges, AnnounceLateGrowth, ConfirmInvalidation, Growth, INVALIDATION_TIMEOUT, InodeId, MetadataError,
     Notification, StableSize, WatchFile,
 };
-use epochfs_runtime::{get_random_u64, record_coverage};
+use epochfs_runtime::{Safeguard, get_random_u64, is_safeguard_enabled, record_coverage};
 use epochfs_types::{DataId, Generation, RequestId, SessionId};
 use futures::future::try_join_all;
 use parking_lot::Mutex;
@@ -20,7 +20,7 @@ use tokio::time::{Instant, timeout_at};
 use super::{Leader, RequestResult};
 use crate::state::{Event, SavedSize, State, split_failure};
 
-/// Has an entry for each open file whose save has concerned another session. Its lock follows that of the state.
+/// Has an entry for each open file that a session has opened beside a writer, or whose save has concerned another one. Its lock follows that of the state.
 #[derive(Default)]
 pub struct Invalidations(Mutex<FxHashMap<InodeId, FileCaches>>);
 
@@ -35,7 +35,7 @@ struct FileCaches {
     sessions: FxHashMap<SessionId, SessionCache>,
     /// Those of `sessions` that a save can concern.
     thresholds: BTreeSet<(Threshold, SessionId)>,
-    /// The other sessions that have the file open.
+    /// The other sessions that have the file open. It is complete from the first announcement on.
     new_session_ids: BTreeSet<SessionId>,
     /// The highest `written_size` of any confirmation.
     written_size: Option<StableSize>,
@@ -135,11 +135,20 @@ impl FileCaches {
         }
     }
 
-    /// Returns the notifications of a save that `request` announces.
-    fn notify_sessions(&mut self, state: &State, request: &AnnounceChanges, saved: SavedSize) -> Vec<Event> {
+    /// Returns the notifications of a save that `request` announces. Without `is_save`, only new sessions get one.
+    fn notify_sessions(
+        &mut self,
+        state: &State,
+        request: &AnnounceChanges,
+        saved: SavedSize,
+        is_save: bool,
+    ) -> Vec<Event> {
         let AnnounceChanges { session_id, inode_id, growth, .. } = *request;
         let save_index = self.save_count;
         self.save_count += 1;
+        if save_index == 0 {
+            self.new_session_ids.extend(state.iter_holder_ids(inode_id).filter(|id| !self.sessions.contains_key(id)));
+        }
         if !self.size_watchers.iter().copied().eq(state.iter_size_watchers(inode_id)) {
             self.change_size_watchers(|watcher_ids| *watcher_ids = state.iter_size_watchers(inode_id).collect());
         }
@@ -148,7 +157,8 @@ impl FileCaches {
         let holder_ids = if has_grown || has_conflict {
             Vec::from_iter(state.iter_holder_ids(inode_id))
         } else {
-            let concerned = self.thresholds.iter().take_while(|(threshold, _)| is_exceeded(*threshold, saved));
+            let concerned =
+                self.thresholds.iter().take_while(|(threshold, _)| is_save && is_exceeded(*threshold, saved));
             concerned.map(|(_, holder_id)| *holder_id).chain(self.new_session_ids.iter().copied()).collect()
         };
         let notify_holder = |holder_id| {
@@ -227,6 +237,18 @@ impl Invalidations {
         }
     }
 
+    /// Records that the session's cache gets at least `size` from its first open of the file.
+    pub fn record_opened_size(&self, inode_id: InodeId, session_id: SessionId, handle_id: RequestId, size: StableSize) {
+        if is_safeguard_enabled(Safeguard::OpenedSize) {
+            let mut files = self.0.lock();
+            let file = files.entry(inode_id).or_default();
+            file.new_session_ids.remove(&session_id);
+            let cache = file.sessions.entry(session_id).or_insert_with(|| SessionCache::new(handle_id));
+            (cache.is_watching, cache.notified_size) = (false, Some(size));
+            file.update_threshold(session_id);
+        }
+    }
+
     /// Returns the session of each notification that a save waits for.
     pub fn list_unconfirmed_sessions(&self) -> Vec<SessionId> {
         self.0.lock().values().flat_map(|file| file.unfinished.iter().map(|(_, session_id)| *session_id)).collect()
@@ -262,15 +284,13 @@ impl Leader {
                 return Ok(Err(split_failure(state.get_saved_size(inode_id))?.ok().and_then(find_lasting_size)));
             }
             let (saved, mut files) = (state.get_saved_size(inode_id)?, self.notifier.invalidations.0.lock());
-            let create_file =
-                || FileCaches { new_session_ids: state.iter_holder_ids(inode_id).collect(), ..FileCaches::default() };
-            let file = files.entry(inode_id).or_insert_with(create_file);
+            let file = files.entry(inode_id).or_default();
             if let Some(save) = save_id.and_then(|save_id| file.save_indexes.get(&save_id)) {
                 return Ok(Ok((Vec::new(), *save, file.oldest_notifications.subscribe())));
             }
             let save = (file.save_count, find_lasting_size(saved));
             file.save_indexes.extend(save_id.map(|save_id| (save_id, save)));
-            let events = file.notify_sessions(state, &request, saved);
+            let events = file.notify_sessions(state, &request, saved, true);
             file.publish_progress();
             Ok(Ok((events, save, file.oldest_notifications.subscribe())))
         });
@@ -293,6 +313,22 @@ impl Leader {
             file.save_indexes.remove(&save_id);
         }
         Ok(size)
+    }
+
+    /// Tells the size to the sessions that had the file open before it was shared, so that no save within it waits for them.
+    pub(super) fn announce_sharing(&self, inode_id: InodeId, session_id: SessionId) -> RequestResult<()> {
+        let events = self.read_state(|state| {
+            let mut files = self.notifier.invalidations.0.lock();
+            let Some(file) = files.get_mut(&inode_id).filter(|file| file.save_count == 0) else {
+                return Ok(Vec::new());
+            };
+            let request = AnnounceChanges { session_id, inode_id, growth: None, save_id: None };
+            let events = file.notify_sessions(state, &request, state.get_saved_size(inode_id)?, false);
+            file.publish_progress();
+            Ok(events)
+        })?;
+        self.send_invalidations(events);
+        Ok(())
     }
 
     pub async fn announce_late_growth(&self, request: AnnounceLateGrowth) -> RequestResult<()> {

@@ -94,6 +94,10 @@ impl Notifier {
                 self.invalidations.add_session(inode_id, session_id);
                 None
             }
+            Event::SizeKnown(inode_id, session_id, handle_id, size) => {
+                self.invalidations.record_opened_size(inode_id, session_id, handle_id, size);
+                None
+            }
             Event::FileClosed(inode_id, session_id) => {
                 self.invalidations.remove_session(inode_id, session_id);
                 None

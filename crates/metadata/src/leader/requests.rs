@@ -158,6 +158,7 @@ impl Leader {
             Outcome::Opened(opened) => {
                 let topics = [Topic::File(opened.attributes.inode_id), Topic::Session(session_id)];
                 let opened = self.wait_for_state(&topics, |state| state.complete_open(session_id, opened)).await?;
+                self.announce_sharing(opened.attributes.inode_id, session_id)?;
                 Ok(Outcome::Opened(opened))
             }
             Outcome::Demanded(result) => {

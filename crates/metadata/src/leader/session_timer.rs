@@ -25,6 +25,8 @@ pub struct SessionTimer {
     last_request_time: Instant,
     /// The time since which another client may be waiting for a request of this one.
     awaited_time: Option<Instant>,
+    /// The time of the first probe since the last request, moved by each later gap in the renewals.
+    probe_time: Option<Instant>,
     /// The silence under earlier leaders, until the client reaches this one.
     inherited_silence: Duration,
     /// Zero only if the replicated state has no silence of the session, and none is proposed.
@@ -40,6 +42,7 @@ impl SessionTimer {
             last_contact_time: now,
             last_request_time: now,
             awaited_time: None,
+            probe_time: None,
             inherited_silence,
             recorded_silence: inherited_silence,
         }
@@ -51,12 +54,20 @@ impl SessionTimer {
 
     pub fn record_request(&mut self, now: Instant) {
         self.record_poll(now);
-        self.last_request_time = now;
+        (self.last_request_time, self.probe_time) = (now, None);
     }
 
     pub fn record_renewal(&mut self, now: Instant) {
         self.record_poll(now);
-        self.last_renewal_time = now;
+        let gap = now.duration_since(std::mem::replace(&mut self.last_renewal_time, now));
+        if gap >= self.get_overdue_time() {
+            self.probe_time = self.probe_time.map(|time| now.min(time + gap));
+        }
+    }
+
+    /// Returns the time after a renewal at which the next one is overdue.
+    fn get_overdue_time(&self) -> Duration {
+        compute_poll_time(self.timeout) * 3 / 2
     }
 
     /// Lets the session time out with its leases.
@@ -67,7 +78,11 @@ impl SessionTimer {
     /// Discounts `duration`, during which the leader could not be reached.
     pub fn skip_time(&mut self, duration: Duration, now: Instant) {
         let times = [&mut self.last_renewal_time, &mut self.last_contact_time, &mut self.last_request_time];
-        times.into_iter().chain(&mut self.awaited_time).for_each(|time| *time = now.min(*time + duration));
+        times
+            .into_iter()
+            .chain(&mut self.awaited_time)
+            .chain(&mut self.probe_time)
+            .for_each(|time| *time = now.min(*time + duration));
     }
 
     /// Returns the time since the last renewal.
@@ -93,7 +108,7 @@ impl SessionTimer {
     /// Returns the silence to replicate, if it has changed. [`Self::finish_silence_record`] must follow its commit.
     pub fn begin_silence_record(&mut self, now: Instant) -> Option<Duration> {
         let silence = self.get_silence(now);
-        if silence < compute_poll_time(self.timeout) * 3 / 2 {
+        if silence < self.get_overdue_time() {
             return self.has_recorded_silence().then_some(Duration::ZERO);
         }
         if self.has_recorded_silence() && silence.abs_diff(self.recorded_silence) < SILENCE_RECORD_STEP {
@@ -109,6 +124,14 @@ impl SessionTimer {
 
     pub fn set_awaited(&mut self, is_awaited: bool, now: Instant) {
         self.awaited_time = is_awaited.then(|| self.awaited_time.unwrap_or(now));
+        self.probe_time = self.probe_time.filter(|_| is_awaited);
+    }
+
+    /// Records a probe, and returns whether the client has kept renewing for its timeout without answering any.
+    ///
+    /// The time of a pause or a partition does not count, because the session's silence has its own timeout.
+    pub fn record_probe(&mut self, now: Instant) -> bool {
+        self.last_renewal_time.duration_since(*self.probe_time.get_or_insert(now)) > self.timeout
     }
 
     /// Returns for how long the session has been awaited without any of its requests arriving.
@@ -171,6 +194,21 @@ mod tests {
         assert!(timer.has_recorded_silence());
         timer.finish_silence_record(Duration::ZERO);
         assert!(!timer.has_recorded_silence());
+    }
+
+    #[test]
+    fn probes_time_out_only_while_renewals_arrive() {
+        for (pause_seconds, expected_seconds) in [(0, 61), (59, 120)] {
+            let start_time = Instant::now();
+            let mut timer = SessionTimer::new(60 * SECOND, Duration::ZERO, start_time);
+            let timeout_seconds = (0..200).find(|&seconds| {
+                if seconds <= 10 || seconds >= 10 + pause_seconds {
+                    timer.record_renewal(start_time + seconds * SECOND);
+                }
+                timer.record_probe(start_time + seconds * SECOND)
+            });
+            assert_eq!(timeout_seconds, Some(expected_seconds));
+        }
     }
 
     #[test]

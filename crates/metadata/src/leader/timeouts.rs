@@ -22,6 +22,8 @@ const MAX_TIMEOUT_CHECK_GAP: Duration = Duration::from_secs(5);
 
 /// Number of checks for stalled sessions within one session timeout.
 const STALL_CHECK_COUNT: u32 = 12;
+/// A running client normally answers a notification within this time.
+const MIN_STALL_TIME: Duration = Duration::from_secs(1);
 
 const MAX_SILENCE_RECORD_COUNT: usize = 4096;
 const SILENCE_RECORD_BYTES: usize = 32;
@@ -57,7 +59,7 @@ impl Leader {
             self.load_reports.remove_expired_reports();
             if check_time - stall_check_time >= stall_check_interval && is_safeguard_enabled(Safeguard::StallEviction) {
                 stall_check_time = check_time;
-                self.check_stalled_sessions(check_time, stall_check_interval)?;
+                self.check_stalled_sessions(check_time)?;
             }
             if let Some(first_session_id) = session_ids.first() {
                 tracing::warn!(%first_session_id, session_count = session_ids.len(), "evicting timed-out sessions");
@@ -98,14 +100,14 @@ impl Leader {
         }
     }
 
-    /// Probes each session that has blocked another one for `min_stall_time` without sending any request, and evicts it
+    /// Probes each session that has blocked another one for [`MIN_STALL_TIME`] without sending any request, and evicts it
     /// after its timeout. Its renewals prove nothing, because they have a connection of their own.
-    fn check_stalled_sessions(&self, now: Instant, min_stall_time: Duration) -> RequestResult<()> {
+    fn check_stalled_sessions(&self, now: Instant) -> RequestResult<()> {
         let lock_holder_ids = self.read_state(|state| Ok(state.list_awaited_lock_holders()))?;
         for &session_id in &lock_holder_ids {
             self.notifier.update_timer(session_id, |timer, _| timer.set_awaited(true, now));
         }
-        let stalled_ids = self.notifier.list_stalled_sessions(now, min_stall_time);
+        let stalled_ids = self.notifier.list_stalled_sessions(now, MIN_STALL_TIME);
         if stalled_ids.is_empty() {
             return Ok(());
         }
@@ -114,7 +116,7 @@ impl Leader {
             let is_blocking = blocking_ids.contains(&session_id);
             let has_timed_out = self.notifier.update_timer(session_id, |timer, _| {
                 timer.set_awaited(is_blocking, now);
-                timer.get_stall_time(now).is_some_and(|stall_time| stall_time > timer.timeout)
+                is_blocking && timer.record_probe(now)
             });
             if has_timed_out == Some(true) {
                 record_coverage("session: stalled client evicted");

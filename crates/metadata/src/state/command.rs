@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use epochfs_protocol::metadata::{
     AdjustedPath, CloseSession, Contents, EntryName, FileAdjustment, InodeId, MetadataError, Mutate, Notification,
-    OpenSession, Outcome, Timestamp,
+    OpenSession, Outcome, StableSize, Timestamp,
 };
 use epochfs_protocol::storage::WriteSummary;
 use epochfs_types::{Epoch, FeatureVersion, RequestId, SessionId};
@@ -196,6 +196,8 @@ pub enum Event {
     Accessed(InodeId),
     /// The session has its first handle of a file that another one has open.
     SharedFileOpened(InodeId, SessionId),
+    /// That handle is open beside a writer, or for writing, and the reply to its open has at least this size.
+    SizeKnown(InodeId, SessionId, RequestId, StableSize),
     /// The session has no handle of the file any more.
     FileClosed(InodeId, SessionId),
 }

@@ -2,7 +2,7 @@
 
 use epochfs_protocol::metadata::{
     Access, Contents, EntryName, InodeId, Lease, MetadataError, NewNode, NewPermissions, Notification, Opened,
-    SizeCommit,
+    SizeCommit, StableSize,
 };
 use epochfs_raft::StateError;
 use epochfs_runtime::{Safeguard, is_safeguard_enabled, record_coverage};
@@ -281,6 +281,9 @@ impl State {
         let uses_session_leases = file.index.has_holder(Property::UsesSessionLease)
             || (has_demands && file.would_end_caching(caller.session_id, is_writer));
         file.may_lack_name |= inode.link_count == 0;
+        let is_joining = !file.holders.is_empty()
+            && (is_writer || file.summary.has_writer)
+            && file.find_holder(caller.session_id).is_none();
         let (lease, session_lease) = match file.find_holder(caller.session_id) {
             _ if !uses_session_leases => (file.select_lease(caller.session_id, is_writer), None),
             Some(holder) => (Lease::Suspended, holder.session_lease.or(Some(SessionLease::Suspended))),
@@ -291,6 +294,10 @@ impl State {
             holder.handles.push(handle);
             holder.session_lease = session_lease;
         })?;
+        if is_joining && self.get_feature_version() >= FeatureVersion::V5 {
+            let size = StableSize { contents: inode.get_data()?.contents, size: inode.size };
+            self.events.push(Event::SizeKnown(inode_id, caller.session_id, handle.id, size));
+        }
         if inode.is_uncharged {
             self.update_inode_charge(inode_id, inode);
         }
@@ -415,6 +422,7 @@ impl State {
         let (is_new, had_range_lease) = (old_holder.is_none(), old_holder.is_some_and(Holder::has_range_lease));
         let had_demand =
             old_holder.is_some_and(|holder| matches!(holder.session_lease, Some(SessionLease::Demanded { .. })));
+        let were_opens_excluded = file.index.has_holder(Property::ExcludesOpens);
         let (holder, key) = (file.edit_holder(session_id, update), RowKind::Holder.get_key(inode_id.0, session_id.0));
         let is_closed = holder.handles.is_empty();
         let has_lost_range_lease = had_range_lease && (is_closed || !holder.has_range_lease());
@@ -432,6 +440,12 @@ impl State {
             self.rows.put(key, holder);
         }
         let is_trim_due = file.status.has_deferred_trim && !file.index.has_holder(Property::HasRangeLease);
+        if were_opens_excluded
+            && !file.index.has_holder(Property::ExcludesOpens)
+            && file.index.has_holder(Property::HasWriter)
+        {
+            self.emit_sizes_of_waiting_opens(inode_id, session_id)?;
+        }
         self.update_leases(inode_id);
         if is_trim_due {
             self.start_trim(inode_id)?;
@@ -443,6 +457,18 @@ impl State {
             self.grant_queued_locks(inode_id);
         }
         self.release_unused_file(inode_id)
+    }
+
+    /// Call it when the lease of `holder_id`, for which the opens of all other sessions have waited, has just ended.
+    fn emit_sizes_of_waiting_opens(&mut self, inode_id: InodeId, holder_id: SessionId) -> StateResult<()> {
+        if self.get_feature_version() >= FeatureVersion::V5 && self.open_files[&inode_id].has_other_session(holder_id) {
+            let size = self.get_saved_size(inode_id)?.committed;
+            let holders = self.open_files[&inode_id].holders.values().filter(|holder| holder.session_id != holder_id);
+            self.events.extend(
+                holders.map(|holder| Event::SizeKnown(inode_id, holder.session_id, holder.handles[0].id, size)),
+            );
+        }
+        Ok(())
     }
 
     /// Makes the grants, recalls and hints that follow from a change of the file's holders or status.

@@ -198,6 +198,11 @@ impl OpenFile {
         self.holders.values().flat_map(|holder| holder.handles.iter().map(|handle| (holder.session_id, handle)))
     }
 
+    /// Returns whether nobody has the file open, and no repair can change its size or the bytes below that.
+    pub fn is_size_final(&self) -> bool {
+        self.holders.is_empty() && !self.status.needs_trim && self.status.size_recovery.is_none()
+    }
+
     pub fn has_other_session(&self, session_id: SessionId) -> bool {
         self.holders.keys().any(|holder_id| *holder_id != session_id)
     }

@@ -101,10 +101,8 @@ impl State {
     /// Returns whom to ask for the size of `inode_id` on behalf of `session_id`.
     pub fn get_size_source(&self, inode_id: InodeId, session_id: Option<SessionId>) -> SizeSource {
         let Some(file) = self.open_files.get(&inode_id) else { return SizeSource::Committed };
-        // A truncation ends with the committed size, and every later open waits for it.
-        let is_size_final = file.holders.is_empty() && !file.status.needs_trim && file.status.size_recovery.is_none();
         match file.summary.exclusive_session_id {
-            _ if is_size_final && self.get_feature_version() >= FeatureVersion::V5 => SizeSource::Committed,
+            _ if file.is_size_final() && self.get_feature_version() >= FeatureVersion::V5 => SizeSource::Committed,
             _ if file.status.needs_repair() => SizeSource::Repair,
             Some(holder_id) if Some(holder_id) != session_id => SizeSource::Holder(holder_id),
             None if file.summary.has_range_lease => SizeSource::Claims,

@@ -6,6 +6,7 @@
 //!
 //! A session watches a file from its first open until a notification, and again after [`WatchFile`]. The leader does not
 //! replicate this state: a new one assumes that all sessions watch, and they invalidate their shared files.
+//! From feature version 5, a session that opens a file beside a writer does not watch it, and is told the size by that open.
 
 use std::time::Duration;
 

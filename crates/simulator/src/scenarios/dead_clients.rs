@@ -5,9 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use epochfs_admin::Service;
-use epochfs_client::metadata::{Lock, LockKind, LockMode};
-use epochfs_client::{Client, Error, File, OpenOptions};
-use futures::future::{join, try_join_all};
+use epochfs_client::metadata::{InodeId, Lock, LockKind, LockMode};
+use epochfs_client::{Client, Error, ExternalCache, File, OpenOptions};
+use futures::future::{BoxFuture, join, try_join_all};
 use tokio::time::{Instant, sleep};
 
 use super::links::find_leader;
@@ -82,6 +82,7 @@ pub(super) async fn stalled_requests_of_a_lease_holder(injector: Arc<Injector>) 
 }
 
 /// A running client holds a lock for several session timeouts without a request, while another one waits for it.
+/// It is also paused for almost one timeout.
 pub(super) async fn idle_holder_of_an_awaited_lock(injector: Arc<Injector>) {
     let cluster = &injector.cluster;
     let [holder, waiter] = cluster.world.take_items(cluster.list_nodes(&[NodeKind::Client]));
@@ -97,7 +98,11 @@ pub(super) async fn idle_holder_of_an_awaited_lock(injector: Arc<Injector>) {
         file.write(0, SAVED_DATA.into()).await?;
         file.close().await
     });
-    join(release_lock, run_without_error(&waiter, lock_file)).await;
+    let pause_holder = async {
+        sleep(SESSION_TIMEOUT / 2 + cluster.world.draw_duration(5000)).await;
+        injector.pause_node(&holder, SESSION_TIMEOUT - Duration::from_millis(2500)).await;
+    };
+    futures::join!(release_lock, run_without_error(&waiter, lock_file), pause_holder);
 }
 
 /// The leader crashes three times in each session timeout.
@@ -185,4 +190,47 @@ pub(super) async fn eviction_with_many_files(injector: Arc<Injector>) {
         try_join_all((3..FILE_COUNT).map(check_trim)).await
     })
     .await;
+}
+
+/// A cache whose client only has to confirm invalidations.
+struct EmptyCache;
+
+impl ExternalCache for EmptyCache {
+    fn invalidate_file(&self, _: InodeId, _: u64) -> BoxFuture<'_, ()> {
+        Box::pin(async {})
+    }
+}
+
+/// The file's creator or a later opener is paused. Only a save that extends the file waits for it.
+pub(super) async fn saves_within_the_size_beside_a_paused_client(injector: Arc<Injector>) {
+    const PAUSE_TIME: Duration = Duration::from_secs(20);
+    let cluster = &injector.cluster;
+    let mut files = Vec::new();
+    for node in cluster.list_nodes(&[NodeKind::Client]) {
+        let file = run_without_error(&node, |client| async move {
+            client.set_external_cache(Arc::new(EmptyCache))?;
+            let file = client.open_path(PATH, OpenOptions::CREATE).await?;
+            if file.get_known_size() == 0 {
+                file.set_size(100).await?;
+            }
+            Ok(file)
+        });
+        files.push((node.clone(), Arc::new(file.await)));
+    }
+    sleep(Duration::from_secs(1)).await;
+    let [(writer, file), (paused_node, _paused_file)] = cluster.world.take_items(files);
+    let save_at = |offset, limit| {
+        let file = file.clone();
+        run_within((limit, "saving beside a paused client"), &writer, move |_| async move {
+            file.write(offset, SAVED_DATA.into()).await?;
+            file.sync().await
+        })
+    };
+    let saves = async {
+        let start_time = Instant::now();
+        save_at(0, PAUSE_TIME / 4).await;
+        save_at(100, 2 * PAUSE_TIME).await;
+        assert!(start_time.elapsed() >= PAUSE_TIME, "a save has extended {PATH} without a paused client");
+    };
+    join(injector.pause_node(&paused_node, PAUSE_TIME), saves).await;
 }

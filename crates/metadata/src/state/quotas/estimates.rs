@@ -118,7 +118,8 @@ impl State {
     pub fn get_measurement_target(&self, inode_id: InodeId) -> StateResult<MeasurementTarget> {
         let Some(inode) = self.find_inode(inode_id)? else { return Ok(MeasurementTarget::Missing) };
         let (data, status) = (inode.get_data()?, self.get_status(inode_id));
-        Ok(match status.needs_repair() || status.has_deferred_trim {
+        let is_final = self.open_files.get(&inode_id).is_none_or(|file| file.is_size_final());
+        Ok(match !is_final && (status.needs_repair() || status.has_deferred_trim) {
             true => MeasurementTarget::Unstable,
             false => MeasurementTarget::File {
                 contents: data.contents,
