@@ -9,6 +9,9 @@
 **Fix.** The leader [replicates the silence](../design/dead-clients.md#timeouts-across-leaders) of the few sessions whose renewal is overdue, and the next one continues from it.
 A pause now only shifts the timeouts by its duration.
 
+**Failed attempt.** A model tester showed that a pause of 57.5 s could then end in an eviction, because the resumed mount first waited 4 s for the hung former leader.
+An inherited silence now has a timeout that is longer by that time, once and not for each leader.
+
 **Tests.** `test_leader_changes_do_not_restart_the_timeout_of_a_dead_mount` in `tests/regressions/overload/test_paused_mounts.py`. The scenario
 `leader_changes_beside_a_dead_client` fails without `InheritedSilence`, and `late_renewal_before_a_leader_change` without `SilenceEnd`.
 

@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use epochfs_protocol::metadata::{MAX_LEASE_TIME, MAX_WAIT};
+use epochfs_protocol::metadata::{ATTEMPT_TIMEOUT, MAX_LEASE_TIME, MAX_WAIT};
 use tokio::time::Instant;
 
 /// The replicated silence of a session is updated when it differs from the current one by this much.
@@ -97,7 +97,9 @@ impl SessionTimer {
     }
 
     pub fn has_timed_out(&self, now: Instant) -> bool {
-        self.get_silence(now) > self.timeout
+        // A client that resumes can first wait for the former leader.
+        let search_time = if self.inherited_silence.is_zero() { Duration::ZERO } else { ATTEMPT_TIMEOUT };
+        self.get_silence(now) > self.timeout + search_time
     }
 
     /// Returns whether a later leader could count a silence that has ended. No renewal may be answered meanwhile.
@@ -168,7 +170,7 @@ mod tests {
     fn inherited_silence_counts_until_the_client_reaches_the_leader() {
         let start_time = Instant::now();
         let mut timer = SessionTimer::new(60 * SECOND, 50 * SECOND, start_time);
-        assert_eq!(find_timeout_seconds(&timer, start_time), Some(11));
+        assert_eq!(find_timeout_seconds(&timer, start_time), Some(15));
         timer.record_renewal(start_time + 5 * SECOND);
         assert_eq!(find_timeout_seconds(&timer, start_time), Some(66));
     }
