@@ -131,6 +131,46 @@ fn database_opens_with_an_unreadable_page_of_its_last_commit() {
     assert!(values.contains(&1), "no page makes the database return to its previous commit: values are {values:?}");
 }
 
+/// Returns the disk of a running log whose database has a vote, and whose journal has `record_count` later records.
+async fn create_log_disk(record_count: u64) -> MemoryDisk {
+    let disk = MemoryDisk::new("disk", 64 << 20);
+    let mut log = LogStore::open(Arc::new(disk.clone()), "map", 1).await.unwrap();
+    log.save_vote(&Vote::new(3, 1)).await.unwrap();
+    let commit_count = disk.open_file("raft-log.commit-count").unwrap();
+    // With records, the count stays outdated, so that only they reveal a missing commit.
+    if record_count == 0 {
+        commit_count.sync_data().unwrap();
+    } else {
+        let mut journal = LogJournal::open(&disk, "raft-log", &mut 1, true).unwrap();
+        (2..2 + record_count).for_each(|commit_number| journal.append_record(commit_number, Vec::new()).unwrap());
+        commit_count.set_length(0).unwrap();
+        commit_count.sync_data().unwrap();
+    }
+    disk.copy_after_power_loss(0)
+}
+
+#[tokio::test]
+async fn start_with_a_read_error_keeps_the_last_commit_or_changes_nothing() {
+    for record_count in [0, 2] {
+        let (disk, mut refusal_count) = (create_log_disk(record_count).await, 0);
+        let file = disk.open_file("raft-log").unwrap();
+        let bytes = file.read_to_vec(0, file.get_length().unwrap() as usize).unwrap();
+        let used_pages = (0..).zip(bytes.chunks(SECTOR_BYTES)).filter(|(_, page)| page.iter().any(|byte| *byte != 0));
+        for (page_index, _) in used_pages {
+            let failing_disk = disk.copy_after_power_loss(0);
+            failing_disk.make_unreadable("raft-log", page_index).unwrap();
+            match LogStore::open(Arc::new(failing_disk.clone()), "map", 1).await {
+                Ok(log) => assert_eq!(log.get_position().0, Some(Vote::new(3, 1)), "page {page_index}"),
+                Err(error) => {
+                    refusal_count += 1;
+                    assert_eq!(failing_disk.get_written_bytes(), 0, "page {page_index}: {error}");
+                }
+            }
+        }
+        assert!(refusal_count > 0, "no page belongs to the last commit");
+    }
+}
+
 #[tokio::test]
 async fn directory_of_another_service_or_version_is_refused() {
     for (service_name, version) in [("metadata", 1), ("map", 2)] {

@@ -26,6 +26,8 @@ pub(crate) struct LogJournal {
     end_offset: usize,
     /// The entries of the records below `end_offset`, in the order of their appends.
     entries: Vec<Entry>,
+    /// Whether the start has found an intact record after a missing commit.
+    pub has_later_record: bool,
 }
 
 impl LogJournal {
@@ -41,7 +43,7 @@ impl LogJournal {
         let file = disk.open_file(&format!("{name}{FILE_SUFFIX}"))?;
         file.reload_from_disk()?;
         let (bytes, unreadable_offsets) = read_file_start(&*file, FILE_BYTES)?;
-        let mut journal = Self { file, end_offset: 0, entries: Vec::new() };
+        let mut journal = Self { file, end_offset: 0, entries: Vec::new(), has_later_record: false };
         while let Some((length, commit_number, entries)) = read_record(&bytes, journal.end_offset)
             && commit_number == *commit_count + 1
         {
@@ -49,6 +51,9 @@ impl LogJournal {
             *commit_count += 1;
             journal.add_record(length, entries);
         }
+        let mut records =
+            (0..bytes.len()).step_by(RECORD_ALIGNMENT_BYTES).filter_map(|offset| read_record(&bytes, offset));
+        journal.has_later_record = records.any(|(_, number, _)| number > *commit_count);
         if is_count_readable && unreadable_offsets.is_empty() {
             return Ok(journal);
         }
@@ -56,9 +61,7 @@ impl LogJournal {
         let is_in_next_record = unreadable_offsets.iter().all(|&offset| next_record.contains(&(offset as usize)));
         // Each sector can be a whole record, and only the count detects that several are missing.
         let may_hide_records = !is_count_readable && unreadable_offsets.len() > 1;
-        let mut records =
-            (0..bytes.len()).step_by(RECORD_ALIGNMENT_BYTES).filter_map(|offset| read_record(&bytes, offset));
-        if !is_in_next_record || may_hide_records || records.any(|(_, number, _)| number > *commit_count) {
+        if !is_in_next_record || may_hide_records || journal.has_later_record {
             let sector_count = unreadable_offsets.len() + usize::from(!is_count_readable);
             return Err(format!(
                 "{sector_count} sectors of the journal and the commit count of {name} are unreadable, and synced \

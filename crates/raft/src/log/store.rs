@@ -21,7 +21,7 @@ use crate::StateError;
 use crate::log::fences::{Fence, Fences};
 use crate::log::incarnations::Incarnations;
 use crate::log::writer::{Change, ENTRIES, FENCES_RECORD, INCARNATIONS_RECORD, LogWriter, PURGED_RECORD, VOTE_RECORD};
-use crate::storage::database::{decode_record, open_database, read_record, run_storage_operation, write_record};
+use crate::storage::database::{decode_record, read_record, recover_database, run_storage_operation, write_record};
 use crate::types::{Entry, LogId, MemberId, TypeConfig, Vote, get_entry_bytes};
 
 pub(crate) const FILE_NAME: &str = "raft-log";
@@ -121,11 +121,12 @@ impl LogStore {
         let new_member_id = get_random_u64();
         let (is_in_memory, identity_disk) = (disk.is_in_memory(), disk.clone());
         let (database, writer, member_id, cache, is_copy) = run_storage_operation(move || {
-            let database = Arc::new(open_database(&*disk, FILE_NAME, DATABASE_CACHE_BYTES)?);
+            let (database, file) = recover_database(&*disk, FILE_NAME, DATABASE_CACHE_BYTES)?;
+            let database = Arc::new(database);
             let member_id = load_member_id(&database, &format, new_member_id)?;
             let is_copy =
                 crate::log::identity_record::get_identity_record(&*disk).is_copy()? && member_id != new_member_id;
-            let writer = LogWriter::open(disk, FILE_NAME, database.clone())?;
+            let writer = LogWriter::open(disk, FILE_NAME, database.clone(), &file)?;
             let cache = load_cache(&database)?;
             Ok((database, writer, member_id, Arc::new(Mutex::new(cache)), is_copy))
         })

@@ -12,6 +12,7 @@ use crate::log::fences::Fences;
 use crate::log::incarnations::Incarnations;
 use crate::log::journal::LogJournal;
 use crate::log::shutdown_record::{has_shutdown_record, remove_shutdown_record, write_shutdown_record};
+use crate::storage::backend::DatabaseFile;
 use crate::storage::database::{encode_record, read_record, write_record};
 use crate::types::{Entry, LogId, Vote, get_entry_bytes};
 
@@ -47,14 +48,29 @@ pub(crate) struct LogWriter {
 }
 
 impl LogWriter {
-    /// Moves the journal into `database`, which is in the file `name`. Fails if the two lack a counted commit.
-    pub fn open(disk: Arc<dyn Disk>, name: &str, database: Arc<Database>) -> Result<Self, StateError> {
+    /// Moves the journal into `database`, which is in the file `name`.
+    ///
+    /// Fails without a change if the two lack a counted commit.
+    pub fn open(
+        disk: Arc<dyn Disk>,
+        name: &str,
+        database: Arc<Database>,
+        file: &DatabaseFile,
+    ) -> Result<Self, StateError> {
         let transaction = database.begin_read()?;
         let mut commit_count = read_record(&transaction, COUNT_RECORD)?.unwrap_or(0);
         let purged_end_index = read_record::<LogId>(&transaction, PURGED_RECORD)?.next_index();
         let counter = CommitCounter::open(&*disk, name)?;
         let journal = LogJournal::open(&*disk, name, &mut commit_count, counter.is_readable())?;
+        if file.has_read_errors() && journal.has_later_record {
+            return Err(format!(
+                "{name} has unreadable sectors, and its journal has commits after a gap that follows commit \
+                 {commit_count}. Start again once the disk is readable"
+            )
+            .into());
+        }
         counter.verify_count(name, commit_count)?;
+        file.apply_deferred_writes()?;
         let has_shutdown_record = has_shutdown_record(&*disk, commit_count)?;
         let mut writer = Self { disk, has_shutdown_record, database, journal, counter, commit_count, purged_end_index };
         writer.commit_transaction(Vec::new())?;

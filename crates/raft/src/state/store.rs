@@ -17,7 +17,7 @@ use tokio::sync::{Notify, oneshot};
 
 use crate::state::machine::UntypedStateMachine;
 use crate::state::snapshot::{Snapshot, StateView};
-use crate::storage::database::{decode_record, open_database, read_record, run_storage_operation, write_record};
+use crate::storage::database::{decode_record, read_record, recover_database, run_storage_operation, write_record};
 use crate::types::{LogId, Response, SnapshotMeta, StoredMembership, TypeConfig, get_entry_bytes};
 use crate::{Options, StateError};
 
@@ -86,7 +86,7 @@ impl StateStore {
         let Options { cache_size_bytes, request_executor, .. } = options.clone();
         let apply_executor = Arc::new(Executor::start("apply"));
         run_storage_operation(move || {
-            let database = open_database(&*disk, FILE_NAME, cache_size_bytes)?;
+            let (database, file) = recover_database(&*disk, FILE_NAME, cache_size_bytes)?;
             let transaction = database.begin_read()?;
             // redb opens the previous commit if the last one is corrupt.
             let meta = read_snapshot_meta(&transaction)?;
@@ -97,6 +97,7 @@ impl StateStore {
                 );
             }
             state.load_state(&transaction)?;
+            file.apply_deferred_writes()?;
             let progress = Arc::new(Mutex::new(Progress { meta, unstored_bytes: 0, view_request: None }));
             Ok(Self {
                 database: Arc::new(database),

@@ -5,33 +5,94 @@
 
 use std::io::{self, IoSlice};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 
 use epochfs_runtime::{DiskFile, record_coverage};
 use epochfs_types::compute_checksum;
 use parking_lot::Mutex;
 use redb::{BackendError, StorageBackend};
 
-use crate::storage::database::read_or_zero_sectors;
+use crate::storage::deferred_writes::{DeferredWrites, FileOperation};
 use crate::storage::header_copy::HeaderCopy;
 
 /// redb transfers whole pages of this size, except for its header, which it reads only when it opens a file.
 const PAGE_BYTES: usize = 4096;
 
+/// The file of a database.
 #[derive(Debug)]
-pub(crate) struct Backend {
+pub(crate) struct DatabaseFile {
     file: Arc<dyn DiskFile>,
-    /// By page index.
-    checksums: Mutex<Vec<Option<u32>>>,
     /// It is locked during each write of the header, and during each sync.
     header_copy: Mutex<Option<HeaderCopy>>,
-    /// Set while redb verifies its last commit, whose pages a power loss may have torn.
-    is_recovering: Arc<AtomicBool>,
+    /// While it is set, `file` does not change.
+    pub deferred_writes: Mutex<Option<DeferredWrites>>,
+}
+
+impl DatabaseFile {
+    pub fn new(file: Arc<dyn DiskFile>, header_copy: Option<HeaderCopy>, writes: Option<DeferredWrites>) -> Self {
+        Self { file, header_copy: Mutex::new(header_copy), deferred_writes: Mutex::new(writes) }
+    }
+
+    /// Returns whether the database may lack a commit because of a read error at this start.
+    pub fn has_read_errors(&self) -> bool {
+        self.deferred_writes.lock().as_ref().is_some_and(|writes| writes.has_read_errors)
+    }
+
+    /// Makes the recovered state durable, and ends the deferral. After an error, later writes stay in memory.
+    pub fn apply_deferred_writes(&self) -> io::Result<()> {
+        let mut writes = self.deferred_writes.lock();
+        for operation in writes.iter().flat_map(|writes| &writes.operations) {
+            match operation {
+                FileOperation::RestoreHeader(header) => {
+                    self.file.write_at(0, &mut [IoSlice::new(header)])?;
+                    self.file.sync_data()?;
+                }
+                FileOperation::Write { offset, bytes } => self.write_bytes(*offset, bytes)?,
+                FileOperation::SetLength(length) => self.file.set_length(*length)?,
+                FileOperation::Sync => self.sync_data()?,
+            }
+        }
+        *writes = None;
+        Ok(())
+    }
+
+    /// Returns `false` if writes are not deferred.
+    fn try_defer(&self, create_operation: impl FnOnce() -> FileOperation) -> bool {
+        self.deferred_writes.lock().as_mut().map(|writes| writes.operations.push(create_operation())).is_some()
+    }
+
+    fn read_bytes(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        if let Some(writes) = &mut *self.deferred_writes.lock() {
+            return writes.read_at(&*self.file, offset, buffer);
+        }
+        self.file.read_at(offset, buffer)
+    }
+
+    fn write_bytes(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        let mut header_copy = (offset == 0).then(|| self.header_copy.lock());
+        if let Some(Some(header_copy)) = header_copy.as_deref_mut() {
+            header_copy.prepare_write(bytes)?;
+        }
+        self.file.write_at(offset, &mut [IoSlice::new(bytes)])
+    }
+
+    fn sync_data(&self) -> io::Result<()> {
+        let mut header_copy = self.header_copy.lock();
+        self.file.sync_data()?;
+        header_copy.iter_mut().for_each(HeaderCopy::finish_write);
+        Ok(())
+    }
+}
+
+#[derive(Debug)]
+pub(crate) struct Backend {
+    file: Arc<DatabaseFile>,
+    /// By page index.
+    checksums: Mutex<Vec<Option<u32>>>,
 }
 
 impl Backend {
-    pub fn new(file: Arc<dyn DiskFile>, header_copy: Option<HeaderCopy>, is_recovering: Arc<AtomicBool>) -> Self {
-        Self { file, checksums: Mutex::default(), header_copy: Mutex::new(header_copy), is_recovering }
+    pub fn new(file: Arc<DatabaseFile>) -> Self {
+        Self { file, checksums: Mutex::default() }
     }
 
     /// Records the checksums of the pages in `data`, which starts at `offset`. Returns whether one has changed.
@@ -51,16 +112,13 @@ impl Backend {
 
 impl StorageBackend for Backend {
     fn len(&self) -> Result<u64, BackendError> {
-        Ok(self.file.get_length()?)
+        let DatabaseFile { file, deferred_writes, .. } = &*self.file;
+        Ok(deferred_writes.lock().as_ref().map_or_else(|| file.get_length(), |writes| writes.get_length(&**file))?)
     }
 
     /// After an error, redb sends no further request.
     fn read(&self, offset: u64, buffer: &mut [u8]) -> Result<(), BackendError> {
-        if offset > 0 && self.is_recovering.load(Ordering::SeqCst) {
-            read_or_zero_sectors(&*self.file, offset, buffer)?;
-        } else {
-            self.file.read_at(offset, buffer)?;
-        }
+        self.file.read_bytes(offset, buffer)?;
         if self.replace_checksums(offset, buffer) {
             record_coverage("raft: corrupt page detected");
             let message = format!("the {} bytes at offset {offset} of a database have a wrong checksum", buffer.len());
@@ -71,22 +129,24 @@ impl StorageBackend for Backend {
 
     fn set_len(&self, length: u64) -> Result<(), BackendError> {
         self.checksums.lock().truncate(length as usize / PAGE_BYTES);
-        Ok(self.file.set_length(length)?)
+        if !self.file.try_defer(|| FileOperation::SetLength(length)) {
+            self.file.file.set_length(length)?;
+        }
+        Ok(())
     }
 
     fn sync_data(&self) -> Result<(), BackendError> {
-        let mut header_copy = self.header_copy.lock();
-        self.file.sync_data()?;
-        header_copy.iter_mut().for_each(HeaderCopy::finish_write);
+        if !self.file.try_defer(|| FileOperation::Sync) {
+            self.file.sync_data()?;
+        }
         Ok(())
     }
 
     fn write(&self, offset: u64, data: &[u8]) -> Result<(), BackendError> {
         self.replace_checksums(offset, data);
-        let mut header_copy = (offset == 0).then(|| self.header_copy.lock());
-        if let Some(Some(header_copy)) = header_copy.as_deref_mut() {
-            header_copy.prepare_write(data)?;
+        if !self.file.try_defer(|| FileOperation::Write { offset, bytes: data.to_vec() }) {
+            self.file.write_bytes(offset, data)?;
         }
-        Ok(self.file.write_at(offset, &mut [IoSlice::new(data)])?)
+        Ok(())
     }
 }

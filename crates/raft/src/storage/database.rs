@@ -2,7 +2,6 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 
 use epochfs_runtime::{Disk, DiskFile, SECTOR_BYTES, record_coverage, run_blocking};
 use epochfs_types::compute_checksum;
@@ -10,7 +9,8 @@ use redb::{Database, ReadTransaction, ReadableTable, TableError, WriteTransactio
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::storage::backend::Backend;
+use crate::storage::backend::{Backend, DatabaseFile};
+use crate::storage::deferred_writes::{DeferredWrites, FileOperation};
 use crate::storage::header_copy::HeaderCopy;
 use crate::{StateError, Table};
 
@@ -54,30 +54,44 @@ pub(crate) fn read_file_start(file: &dyn DiskFile, max_bytes: usize) -> io::Resu
 }
 
 /// Opens the database in the file `name` and verifies its checksums. A missing one is created atomically.
-pub(crate) fn open_database(disk: &dyn Disk, name: &str, cache_size_bytes: usize) -> Result<Database, StateError> {
+///
+/// An existing file does not change, and no commit is durable, before [`DatabaseFile::apply_deferred_writes`].
+pub(crate) fn recover_database(
+    disk: &dyn Disk,
+    name: &str,
+    cache_size_bytes: usize,
+) -> Result<(Database, Arc<DatabaseFile>), StateError> {
     let header_copy = HeaderCopy::open(disk, name)?;
-    let is_recovering = Arc::new(AtomicBool::new(false));
     let mut builder = Database::builder();
     builder.set_cache_size(cache_size_bytes);
     if !has_file(disk, name)? {
         let temporary_name = format!("{name}.new");
         remove_if_present(disk, &temporary_name)?;
-        let database =
-            builder.create_with_backend(Backend::new(disk.open_file(&temporary_name)?, header_copy, is_recovering))?;
+        let file = Arc::new(DatabaseFile::new(disk.open_file(&temporary_name)?, header_copy, None));
+        let database = builder.create_with_backend(Backend::new(file.clone()))?;
         disk.rename_file(&temporary_name, name)?;
         disk.sync_directory()?;
-        return Ok(database);
+        return Ok((database, file));
     }
     // After a crash of the process alone, what is about to be recovered may be only in the page cache.
     let file = disk.open_file(name)?;
     file.reload_from_disk()?;
     disk.sync_directory()?;
-    header_copy.iter().try_for_each(|header_copy| header_copy.restore_header(&*file))?;
-    is_recovering.store(true, Ordering::SeqCst);
-    let backend = Backend::new(file, header_copy, is_recovering.clone());
-    let result = builder.set_check_integrity_on_open(true).create_with_backend(backend);
-    is_recovering.store(false, Ordering::SeqCst);
-    Ok(result.map_err(|error| format!("cannot open {name}: {error}"))?)
+    let header = header_copy.as_ref().map(|copy| copy.read_replacement(&*file)).transpose()?.flatten();
+    let operations = Vec::from_iter(header.map(FileOperation::RestoreHeader));
+    let writes = DeferredWrites { has_read_errors: !operations.is_empty(), operations, is_recovering: true };
+    let file = Arc::new(DatabaseFile::new(file, header_copy, Some(writes)));
+    let result = builder.set_check_integrity_on_open(true).create_with_backend(Backend::new(file.clone()));
+    file.deferred_writes.lock().iter_mut().for_each(|writes| writes.is_recovering = false);
+    Ok((result.map_err(|error| format!("cannot open {name}: {error}"))?, file))
+}
+
+/// Like [`recover_database`], and accepts the recovered state without any check.
+#[cfg(test)]
+pub(crate) fn open_database(disk: &dyn Disk, name: &str, cache_size_bytes: usize) -> Result<Database, StateError> {
+    let (database, file) = recover_database(disk, name, cache_size_bytes)?;
+    file.apply_deferred_writes()?;
+    Ok(database)
 }
 
 /// Runs `operation`, which may block on the disk, and converts its error for openraft.

@@ -31,22 +31,21 @@ impl HeaderCopy {
         Ok(Some(Self { file: disk.open_file(&format!("{name}{FILE_SUFFIX}"))?, is_original_dirty: false }))
     }
 
-    /// Durably rewrites the header of `database` if its sector is destroyed. The rest of that sector is unused.
-    pub fn restore_header(&self, database: &dyn DiskFile) -> io::Result<()> {
+    /// Returns the first sector for `database` if its own is destroyed. Only the header uses that sector.
+    pub fn read_replacement(&self, database: &dyn DiskFile) -> io::Result<Option<Vec<u8>>> {
         let read_copy = || {
             let bytes = self.file.read_to_vec(0, SECTOR_BYTES.min(self.file.get_length().ok()? as usize)).ok()?;
             decode_record::<Vec<u8>>(&bytes).ok().filter(|header| header.len() >= MAGIC_BYTES)
         };
-        let Some(mut header) = read_copy() else { return Ok(()) };
+        let Some(mut header) = read_copy() else { return Ok(None) };
         let is_intact = database.read_to_vec(0, MAGIC_BYTES).is_ok_and(|magic| header.starts_with(&magic));
         if is_intact || database.get_length()? < SECTOR_BYTES as u64 {
-            return Ok(());
+            return Ok(None);
         }
         record_coverage("raft: database header restored");
         tracing::warn!(file = ?self.file, "restoring the header of a database from its copy");
         header.resize(SECTOR_BYTES, 0);
-        database.write_at(0, &mut [IoSlice::new(&header)])?;
-        database.sync_data()
+        Ok(Some(header))
     }
 
     /// Call it before `header` is written to the database. A crash may keep that write or not, so either copy is right.
