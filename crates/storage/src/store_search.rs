@@ -40,7 +40,7 @@ pub async fn open_store(
     map_service: &ServiceClient,
 ) -> Result<(Store<StoredReplica>, BTreeMap<String, String>), Error> {
     let mut mount_points = BTreeMap::from_iter(disks.iter().filter_map(get_named_mount_point));
-    let open_error = match Store::open_existing(disks.clone(), options.store.clone()).await {
+    let open_error = match Store::open_tentatively(disks.clone(), options.store.clone()).await {
         Ok(Some(store)) => return Ok((store, mount_points)),
         result => result.err(),
     };
@@ -148,7 +148,7 @@ impl StoreSearch<'_> {
             return Ok(None);
         }
         record_coverage("storage: the store is in directories that are not configured");
-        Store::open_existing([self.configured_disks.clone(), disks].concat(), self.options.store.clone()).await
+        Store::open_tentatively([self.configured_disks.clone(), disks].concat(), self.options.store.clone()).await
     }
 
     /// Returns the directories of `record` that are not configured, unless one cannot be read or is not mounted.

@@ -8,3 +8,4 @@ pub(crate) mod record;
 pub(crate) mod roster;
 pub(crate) mod segment;
 pub(crate) mod snapshot;
+pub(crate) mod synced_position;

@@ -16,6 +16,7 @@ use crate::directories::inspection::inspect_directories;
 use crate::error::{list_files, remove_file, sync_directory};
 use crate::format::forwarding::remove_forwarding;
 use crate::format::label::{LABEL_NAME, Label, read_label};
+use crate::format::synced_position::SYNCED_POSITION_NAME;
 use crate::store::Shared;
 use crate::{GroupMetadata, Store, StoreError, StoreOptions};
 
@@ -23,8 +24,8 @@ use crate::{GroupMetadata, Store, StoreError, StoreOptions};
 const REOPEN_INTERVAL: Duration = Duration::from_secs(2);
 
 /// The names of the files that a store, or its server, can have in a directory start with these.
-const FILE_NAME_PREFIXES: [&str; 8] =
-    ["segment-", "journal-", "snapshot", "identity", "watermark", "roster-", "probe", "map"];
+const FILE_NAME_PREFIXES: [&str; 9] =
+    ["segment-", "journal-", "snapshot", "identity", "watermark", "roster-", "probe", "map", SYNCED_POSITION_NAME];
 
 /// The state and the space of one directory.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -247,6 +248,8 @@ impl<M: GroupMetadata> Store<M> {
             directory.is_registered.store(true, Ordering::Release);
             log.record_change(&mut log.state.lock());
             log.refresh_free_space().await?;
+            // The directory can get a mirror only now that its free space is known.
+            log.record_change(&mut log.state.lock());
             let error = directory.condition.borrow().error.clone();
             error.map_or(Ok(()), refuse_change)
         });

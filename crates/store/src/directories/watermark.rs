@@ -272,12 +272,7 @@ fn write_watermark(
     watermark: &Watermark,
     is_first: bool,
 ) -> Result<bool, StoreError> {
-    let write = || {
-        let mut file = FrameFile::open(disk, WATERMARK_NAME, store_id)?;
-        file.append_frame(&encode_value(watermark))?;
-        file.sync_data()
-    };
-    let is_written = match write() {
+    let is_written = match FrameFile::overwrite_file(disk, WATERMARK_NAME, store_id, &encode_value(watermark)) {
         // Segments must be freed on a full file system too. Without a watermark, all payloads are verified.
         Err(error) if error.is_out_of_space() => remove_file(&**disk, WATERMARK_NAME).map(|()| false)?,
         result => result.map(|()| true)?,

@@ -114,6 +114,24 @@ impl FrameFile {
         Ok(())
     }
 
+    /// Durably writes the only frame of the file `name`, in place.
+    pub fn overwrite_file(disk: &Arc<dyn Disk>, name: &str, salt: u64, body: &[u8]) -> Result<(), StoreError> {
+        let mut file = Self::open(disk, name, salt)?;
+        match file.append_frame(body) {
+            // A partial write of a torn sector fails if that is unreadable.
+            Err(error) if !error.is_out_of_space() && !file.is_readable() => {
+                file.get_path().check_io("truncate", file.file.set_length(0))?;
+                file.append_frame(body)?;
+            }
+            result => result?,
+        }
+        file.sync_data()
+    }
+
+    fn is_readable(&self) -> bool {
+        self.file.get_length().and_then(|length| self.file.read_to_vec(0, length as usize)).is_ok()
+    }
+
     /// Writes and syncs one copy of a frame. A torn write cannot damage the other copy.
     fn rewrite_copy(&self, header: &FrameHeader, body: &[u8], copy_index: usize) -> Result<(), StoreError> {
         let result = self.file.write_at(header.get_offsets()[copy_index], &mut header.list_buffers(body, copy_index));
@@ -177,6 +195,10 @@ pub(crate) struct FrameReader {
     read_errors: BTreeMap<u64, StoreError>,
     /// The frames with one valid copy, and the index of the other one.
     damaged_frames: Vec<(FrameHeader, Vec<u8>, usize)>,
+    /// Whether the frames may end with one whose two copies are unreadable, as after a power loss during its write.
+    pub accepts_torn_frame: bool,
+    /// The read error of such a frame. The file is unchanged until [`Self::finish_reading`] erases that frame.
+    pub torn_frame_error: Option<StoreError>,
 }
 
 impl FrameReader {
@@ -208,6 +230,8 @@ impl FrameReader {
             last_frame: None,
             read_errors: BTreeMap::new(),
             damaged_frames: Vec::new(),
+            accepts_torn_frame: false,
+            torn_frame_error: None,
         })
     }
 
@@ -233,27 +257,31 @@ impl FrameReader {
             }
             return Ok(Some(&self.last_frame.insert((header, body)).1));
         }
-        self.check_end_of_frames()?;
-        self.repair_file().map(|()| None)
+        match self.find_hidden_frame_error()? {
+            None => self.repair_file()?,
+            Some(error) if self.accepts_torn_frame => self.torn_frame_error = Some(error),
+            Some(error) => return Err(error),
+        }
+        Ok(None)
     }
 
     fn find_read_error(&self, offsets: std::ops::Range<u64>) -> Option<StoreError> {
         self.read_errors.iter().find(|(offset, _)| offsets.contains(offset)).map(|(_, error)| error.clone())
     }
 
-    /// Returns an error if unreadable sectors may hide the second copy of a frame that follows, and it has no first one.
-    fn check_end_of_frames(&mut self) -> Result<(), StoreError> {
+    /// Returns a read error if unreadable sectors may hide the second copy of a frame that follows, and it has no first one.
+    fn find_hidden_frame_error(&mut self) -> Result<Option<StoreError>, StoreError> {
         let frame_offset = self.file.offset;
         let header_sector_offset = round_to_sector(frame_offset);
         let second_copy_offsets = match self.read_header(frame_offset)? {
             Some(header) => header.get_offsets()[1]..header.get_offsets()[2],
             None if self.read_errors.contains_key(&header_sector_offset) => header_sector_offset + 1..u64::MAX,
-            None => return Ok(()),
+            None => return Ok(None),
         };
-        self.find_read_error(second_copy_offsets).map_or(Ok(()), Err)
+        Ok(self.find_read_error(second_copy_offsets))
     }
 
-    /// Overwrites the unreadable sectors and the invalid copies. Every frame must be known to have a valid copy.
+    /// Overwrites the unreadable sectors and the invalid copies. Every synced frame must have a valid copy.
     fn repair_file(&mut self) -> Result<(), StoreError> {
         if self.is_read_only {
             return Ok(());
@@ -276,7 +304,11 @@ impl FrameReader {
     }
 
     /// Makes the frames that were read durable, and returns the file for appending.
-    pub fn finish_reading(self) -> Result<FrameFile, StoreError> {
+    pub fn finish_reading(mut self) -> Result<FrameFile, StoreError> {
+        if self.torn_frame_error.is_some() {
+            record_coverage("store_unreadable_frame_dropped");
+            self.repair_file()?;
+        }
         // After a failed sync, the page cache can hold a frame that the disk lacks and that a sync would not write.
         if let Some((header, body)) = &self.last_frame {
             if self.file.try_rewrite_copy(header, body, 0)? {

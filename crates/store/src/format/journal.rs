@@ -18,6 +18,7 @@ use crate::format::label::{lower_format_versions, raise_format_version};
 use crate::format::record::{JournalRecord, decode_value, encode_value};
 use crate::format::segment::SegmentFiles;
 use crate::format::snapshot::SNAPSHOT_NAME;
+use crate::format::synced_position::{SYNCED_POSITION_NAME, SyncedPositionFile, may_be_unsynced};
 use crate::log::tail::measure_share;
 
 const NAME_PREFIX: &str = "journal-";
@@ -87,7 +88,8 @@ fn list_numbers(disk: &dyn Disk) -> Result<Vec<u64>, StoreError> {
 /// Durably removes the files of a former mirror. Its snapshot goes first, so that the rest is never loaded.
 pub(crate) fn remove_index_files(disk: &Arc<dyn Disk>) -> Result<(), StoreError> {
     let mut names = list_files(&**disk)?;
-    names.retain(|name| [SNAPSHOT_NAME, IDENTITY_NAME].contains(&name.as_str()) || parse_file_name(name).is_some());
+    let fixed_names = [SNAPSHOT_NAME, IDENTITY_NAME, SYNCED_POSITION_NAME];
+    names.retain(|name| fixed_names.contains(&name.as_str()) || parse_file_name(name).is_some());
     names.iter().rev().try_for_each(|name| remove_file(&**disk, name))?;
     if names.is_empty() { Ok(()) } else { sync_directory(&**disk) }
 }
@@ -124,6 +126,7 @@ impl JournalTail {
         let has_snapshot = list_files(&**disk)?.iter().any(|name| name == SNAPSHOT_NAME);
         let Some(number) = list_numbers(&**disk)?.pop().filter(|_| has_snapshot) else { return Ok(None) };
         let mut reader = FrameReader::open(disk, &get_file_name(number), store_id.wrapping_add(number))?;
+        reader.accepts_torn_frame = true;
         while reader.read_frame()?.is_some() {}
         Ok(Some(Self { number, reader }))
     }
@@ -156,6 +159,8 @@ pub(crate) struct Journal {
     append_error: Option<StoreError>,
     /// Position of the last record, which is synced.
     pub last_position: u64,
+    /// It is in the home directory.
+    position_file: Option<SyncedPositionFile>,
 }
 
 impl Journal {
@@ -166,6 +171,7 @@ impl Journal {
         file: FrameFile,
     ) -> Result<Self, StoreError> {
         Ok(Self {
+            position_file: SyncedPositionFile::open(&*files.directories[home_index].get_disk(), store_id),
             files,
             store_id,
             home_index,
@@ -229,13 +235,20 @@ impl Journal {
             };
             let disk = files.directories[directory_index].get_disk();
             let mut reader = FrameReader::open(&disk, &name, store_id.wrapping_add(number))?;
+            let is_last_file = found_files.iter().all(|(other_number, _)| *other_number <= number);
+            reader.accepts_torn_frame = is_last_file;
             while let Some(body) = reader.read_frame()? {
                 replay_frame(body, &mut last_position, &mut apply_record)
                     .map_err(|reason| FilePath(&*disk, &name).report_damage(reason))?;
             }
+            if let Some(error) = &reader.torn_frame_error
+                && !may_be_unsynced(&*files.directories[home_index].get_disk(), store_id, last_position)
+            {
+                return Err(error.clone());
+            }
             let file = reader.finish_reading()?;
             replayed_bytes += file.get_offset();
-            if found_files.iter().all(|(other_number, _)| *other_number <= number) {
+            if is_last_file {
                 let journal =
                     Self::new((files, home_index), store_id, JournalStart { number, position: last_position }, file)?;
                 return Ok((Self { overflow_indexes, directory_index, ..journal }, replayed_bytes));
@@ -265,6 +278,7 @@ impl Journal {
         self.preallocate_space(get_preallocation_bytes(journal_bytes))?;
         self.file.sync_data()?;
         self.last_position += record_count;
+        self.position_file.iter().for_each(|file| file.record_position(self.last_position));
         Ok(self.file.get_offset() - start_offset)
     }
 

@@ -55,12 +55,13 @@ pub(crate) struct Roster {
     pub layout: IndexLayout,
 }
 
-/// Returns the newer of the valid rosters on `disk`.
+/// Returns the newer of the valid rosters on `disk`. A power loss can leave one of them unreadable.
 pub(crate) fn read_roster(disk: &Arc<dyn Disk>, store_id: u64) -> Result<Option<Roster>, StoreError> {
     let (names, mut rosters) = (list_files(&**disk)?, Vec::<Roster>::new());
+    let mut read_error = None;
     for name in ROSTER_NAMES.into_iter().filter(|name| names.iter().any(|other| other == name)) {
         match FrameReader::read_first_frame(disk, name, store_id) {
-            Err(error @ StoreError::Io { .. }) => return Err(error),
+            Err(error @ StoreError::Io { .. }) => read_error = Some(error),
             result => rosters.extend(result.ok().flatten().and_then(|body| decode_value(&mut &body[..]).ok())),
         }
     }
@@ -71,7 +72,8 @@ pub(crate) fn read_roster(disk: &Arc<dyn Disk>, store_id: u64) -> Result<Option<
             && !layout.mirror_indexes.is_empty()
             && indexes.all(|index| *index < entries.len())
     };
-    Ok(rosters.into_iter().filter(is_valid).max_by_key(|roster| roster.generation))
+    let roster = rosters.into_iter().filter(is_valid).max_by_key(|roster| roster.generation);
+    read_error.filter(|_| roster.is_none()).map_or(Ok(roster), Err)
 }
 
 fn write_roster(disk: &Arc<dyn Disk>, store_id: u64, generation: u64, body: &[u8]) -> Result<(), StoreError> {
@@ -79,9 +81,7 @@ fn write_roster(disk: &Arc<dyn Disk>, store_id: u64, generation: u64, body: &[u8
     let is_missing = |name: &str| !names.iter().any(|other| other == name);
     for (index, name) in (0..).zip(ROSTER_NAMES) {
         if generation % 2 == index || is_missing(name) {
-            let mut file = FrameFile::open(disk, name, store_id)?;
-            file.append_frame(body)?;
-            file.sync_data()?;
+            FrameFile::overwrite_file(disk, name, store_id, body)?;
         }
     }
     if ROSTER_NAMES.into_iter().any(is_missing) { sync_directory(&**disk) } else { Ok(()) }

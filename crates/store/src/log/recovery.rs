@@ -32,6 +32,8 @@ pub(crate) struct RecoveredStore<M> {
     pub shared: Shared<M>,
     /// Whether the journal's directory is a file-level copy.
     pub is_copy: bool,
+    /// Whether this start lacks a directory that was writable. That one can have a newer roster and newer commits.
+    pub has_new_failure: bool,
     /// See [`DiscoveredStore::new_disks`].
     pub new_disks: Vec<Arc<dyn Disk>>,
 }
@@ -54,7 +56,7 @@ struct LoadedIndex<M> {
     replayed_bytes: u64,
 }
 
-/// Recovers the store in `disks`. Returns `None` if they hold no data.
+/// Recovers the store in `disks`. Returns `None` if they hold no data. It saves no roster and no commit.
 pub(crate) async fn recover_store<M: GroupMetadata>(
     disks: Vec<Arc<dyn Disk>>,
     options: &StoreOptions,
@@ -66,16 +68,16 @@ pub(crate) async fn recover_store<M: GroupMetadata>(
     let file_lengths = measure_directories(&files, &roster.layout, may_fail, options).await?;
     let (index, is_copy, mirror) = load_newest_index(&files, store_id, &roster.layout).await?;
     let (snapshot_bytes, replayed_bytes) = (index.snapshot_bytes, index.replayed_bytes);
+    let writable_count = roster.entries.iter().filter(|entry| entry.state.is_writable()).count();
     let (options, roster_writer) = (options.clone(), RosterWriter::new(store_id, roster, is_uniform));
     let start_log = move || start_log(index, mirror, file_lengths, (roster_writer, has_roster), &options);
     let (log, groups, journals, unconfirmed_payloads) = run_blocking(start_log).await?;
     log.state.lock().allocator.snapshot_size =
         SnapshotSize { file_bytes: snapshot_bytes, payload_count: log.files.get_payload_count() };
     log.refresh_free_space().await?;
-    // The first commit waits for the roster again.
-    log.save_roster().await.or_else(|error| if error.is_out_of_space() { Ok(()) } else { Err(error) })?;
     let (watermarks, missing_fragments) =
         WatermarkWriter::start_run(log.clone(), store_id, unconfirmed_payloads).await?;
+    let has_new_failure = log.files.directories.iter_writable().count() < writable_count;
     let snapshot_trigger = Arc::new(SnapshotTrigger::default());
     snapshot_trigger.add_replay_cost(replayed_bytes);
     let (mirrors, fragment_events) = (Mirrors::new(log.clone(), store_id, journals), Default::default());
@@ -83,7 +85,7 @@ pub(crate) async fn recover_store<M: GroupMetadata>(
     for (key, location) in missing_fragments {
         shared.mark_fragment_corrupt(&key, &location.segment, "its data directory lacks the payload");
     }
-    Ok(Some(RecoveredStore { shared, is_copy, new_disks }))
+    Ok(Some(RecoveredStore { shared, is_copy, has_new_failure, new_disks }))
 }
 
 /// Returns the length of every segment file. With `may_fail`, an error fails only its directory.

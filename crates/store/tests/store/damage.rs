@@ -25,6 +25,7 @@ async fn create_image() -> (MemoryDisk, Vec<Extent>) {
     }
     store.delete_data(vec![DataId(0)]).await.unwrap();
     assert_eq!(list_files(&disk, "journal-"), ["journal-0000000002"]);
+    disk.open_file("synced-position").unwrap().sync_data().unwrap();
     disk.sync_directory().unwrap();
     (disk.copy_after_power_loss(0), list_extents(&store, GROUP))
 }
@@ -122,6 +123,36 @@ fn frame_with_two_unreadable_copies_is_refused_without_a_change() {
                 assert!(error.to_string().contains(&format!("cannot read disk/{name}")), "{offsets:?}: {error}");
                 assert_eq!(copy.get_written_bytes(), 0);
             }
+        }
+    });
+}
+
+#[test]
+fn unreadable_frame_that_a_power_loss_has_torn_is_dropped() {
+    run_simulation(0, async {
+        let (disk, store) = create_store(16 * MIB).await;
+        let name = "journal-0000000001";
+        for sequence in 1..10 {
+            let (expected_extents, old_copies) = (list_extents(&store, GROUP), find_copies(&read_file(&disk, name)));
+            let old_position = read_file(&disk, "synced-position");
+            put_durable_extent(&store, create_extent(sequence, sequence, 0..10)).unwrap();
+            store.sync_all().await.unwrap();
+            let torn_disk = disk.copy_after_power_loss(0);
+            let position_file = torn_disk.open_file("synced-position").unwrap();
+            position_file.set_length(0).unwrap();
+            position_file.write_at(0, &mut [std::io::IoSlice::new(&old_position)]).unwrap();
+            if sequence % 2 == 0 {
+                torn_disk.make_unreadable("synced-position", 0).unwrap();
+            }
+            for offset in find_copies(&read_file(&disk, name)).split_off(old_copies.len()) {
+                torn_disk.make_unreadable(name, (offset / SECTOR_BYTES) as u64).unwrap();
+            }
+            let recovered_store = open_disk(&torn_disk).await.unwrap();
+            assert_eq!(list_extents(&recovered_store, GROUP), expected_extents, "commit {sequence}");
+            put_durable_extent(&recovered_store, create_extent(sequence, sequence, 0..10)).unwrap();
+            recovered_store.sync_all().await.unwrap();
+            let reopened_store = open_disk(&torn_disk.copy_after_power_loss(0)).await.unwrap();
+            assert_eq!(list_extents(&reopened_store, GROUP), list_extents(&store, GROUP), "commit {sequence}");
         }
     });
 }

@@ -44,7 +44,9 @@ fn wrong_directory_is_refused_by_name() {
 fn missing_file_is_refused_by_name() {
     run_simulation(0, async {
         let [disk] = format_disks(["disk"]).await;
-        for name in disk.list_files().unwrap().into_iter().filter(|name| name != "identity") {
+        for name in
+            disk.list_files().unwrap().into_iter().filter(|name| name != "identity" && name != "synced-position")
+        {
             let copy = disk.copy_after_power_loss(0);
             copy.remove_file(&name).unwrap();
             let expected_error =

@@ -1,6 +1,7 @@
 //! Directories that fail, are drained, or are added, in a store of format version 4.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use epochfs_runtime::{Disk, DiskFaults, MemoryDisk};
@@ -111,6 +112,48 @@ fn store_opens_without_any_one_directory() {
             assert_eq!(list_states(&store)[index], DirectoryState::Failed);
             put_extents(&store).await;
             require_extents(&store, 2 * EXTENT_COUNT, lost_bytes).await;
+        });
+    }
+}
+
+#[test]
+fn tentative_start_on_a_failed_directory_does_not_displace_the_current_one() {
+    run_simulation(0, async {
+        let disks = [0, 1].map(create_disk);
+        let store = open_mirrored_store(&disks).await;
+        sleep(REACTION_TIME).await;
+        disks[0].set_faults(READ_ONLY);
+        put_extents(&store).await;
+        sleep(REACTION_TIME).await;
+        let disks = copy_disks(&disks, 0);
+        for _ in 0..3 {
+            let old_disks = vec![Arc::new(disks[0].clone()) as Arc<dyn Disk>];
+            let old_store = TestStore::open_tentatively(old_disks, StoreOptions::default()).await.unwrap().unwrap();
+            assert_eq!(list_states(&old_store), [DirectoryState::Active, DirectoryState::Failed]);
+            sleep(REACTION_TIME).await;
+        }
+        let store = open_mirrored_store(&copy_disks(&disks, 0)).await;
+        assert_eq!(list_states(&store), [DirectoryState::Failed, DirectoryState::Active]);
+        require_extents(&store, EXTENT_COUNT, 0).await;
+    });
+}
+
+#[test]
+fn unreadable_torn_watermark_or_roster_fails_no_directory() {
+    for name in ["watermark", "roster-0", "roster-1"] {
+        run_simulation(0, async move {
+            let disks = copy_disks(&create_filled_store().await.0, 0);
+            for (disk, sector_index) in disks.iter().flat_map(|disk| [(disk, 0), (disk, 1)]) {
+                disk.make_unreadable(name, sector_index).unwrap();
+            }
+            let store = open_mirrored_store(&disks).await;
+            sleep(REACTION_TIME).await;
+            // Each drain writes both rosters.
+            store.drain_directory("disk-3").await.unwrap();
+            put_extents(&store).await;
+            sleep(REACTION_TIME).await;
+            assert_eq!(list_states(&store)[..3], [DirectoryState::Active; 3], "{name}");
+            require_extents(&store, 2 * EXTENT_COUNT, 0).await;
         });
     }
 }
