@@ -292,6 +292,10 @@ impl Service {
             return Ok(Err(refusal));
         }
         let declares_loss = request.changes.iter().any(|(_, change)| change.declares_loss());
+        // A new leader knows of a stall only from the server's next heartbeat, or else finds that server silent.
+        while declares_loss && self.access_observations(|item| item.detector.get_time())? < SILENT_TIME * 3 / 2 {
+            tokio::time::sleep(SILENT_TIME / 4).await;
+        }
         let (_, coded) =
             self.wait_for_coded_reports(declares_loss && self.get_view().state.may_lack_fragments()).await?;
         let names = Vec::from_iter(request.changes.iter().map(|(name, _)| name.clone()));
@@ -302,7 +306,13 @@ impl Service {
                 Outcome::ServersChanged(result) => result.map(drop),
                 outcome => unreachable!("a change has the outcome {outcome:?}"),
             };
-            if let Err(refusal) = self.check_stalls(names, check_change).await? {
+            let silent_ids = self.access_observations(|observations| observations.detector.list_silent_servers())?;
+            if let Err(refusal) = self.check_stalls(names.clone(), check_change.clone()).await? {
+                return Ok(Err(refusal));
+            }
+            let state = self.copy_current_state()?;
+            let check = move || status::check_silent_servers(&state, &silent_ids, &names, check_change);
+            if let Err(refusal) = run_blocking(check).await {
                 return Ok(Err(refusal));
             }
         }

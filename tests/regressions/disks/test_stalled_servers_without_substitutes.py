@@ -6,7 +6,7 @@ With CONTROL=1 the pool has enough servers for the exclusion.
 import signal
 
 import pytest
-from harness.cluster import get_status, show_epochfs, signal_nodes, stop_nodes
+from harness.cluster import find_leader, get_status, show_epochfs, signal_nodes, stop_nodes
 from harness.disks import set_fault
 from harness.environment import IS_CONTROL
 from harness.processes import start_forked_call, wait_until
@@ -52,7 +52,10 @@ def test_removal_needs_a_copy_that_does_not_hang():
     hang_disks(["storage-0"])
     show_epochfs("status")
     if show_epochfs("server", "remove", "--lost", *other_names).returncode != 0:
-        return
+        # The next leader gets the request before it has heard of the stall.
+        stop_nodes([find_leader("map")], signal.SIGTERM)
+        if show_epochfs("server", "remove", "--lost", *other_names).returncode != 0:
+            return
     signal_nodes(signal.SIGKILL, ["storage-0"])
     wait_until(lambda: not get_server("storage-0")["is_up"], 60, "the failure of storage-0")
     show_epochfs("locate", "--damaged")

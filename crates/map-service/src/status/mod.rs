@@ -26,7 +26,7 @@ pub use availability::{list_corrupt_data, list_damaged_groups};
 pub use coding::depends_on_missing_reports;
 pub use disks::{InactiveDisks, iter_inactive_disks};
 pub use lost_state::{diagnose_lost_state, diagnose_missing_creation};
-pub use stalls::check_stalls;
+pub use stalls::{check_silent_servers, check_stalls};
 pub use stop::check_stop;
 
 /// The figures that only the leader has.

@@ -46,3 +46,25 @@ pub fn check_stalls(
         false => Err(AdminRefusal::create_transient(message)),
     }
 }
+
+/// Fails if `check_request` succeeds only with the copies of `silent_ids`, whose stalls this leader cannot know.
+pub fn check_silent_servers(
+    state: &MapState,
+    silent_ids: &[ServerId],
+    names: &[String],
+    check_request: impl Fn(&MapState) -> Result<(), AdminRefusal>,
+) -> Result<(), AdminRefusal> {
+    let is_counted = |id: &ServerId| {
+        state.map.servers.get(id).is_some_and(|server| server.down_since.is_none() && !names.contains(&server.name))
+    };
+    let silent_ids = Vec::from_iter(silent_ids.iter().copied().filter(is_counted));
+    if silent_ids.is_empty() || check_request(&assume_liveness(state, &silent_ids, Liveness::Stalled)).is_ok() {
+        return Ok(());
+    }
+    check_request(state)?;
+    Err(AdminRefusal::create_transient(format!(
+        "cannot continue without {} while the heartbeats of {} are overdue, because their copies do not count. Retry.",
+        join_names(names),
+        join_names(&state.list_server_names(&silent_ids))
+    )))
+}

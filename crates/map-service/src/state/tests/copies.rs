@@ -10,7 +10,7 @@ use epochfs_types::{GroupIndex, ServerId};
 
 use super::{Cluster, get_name};
 use crate::state::{Liveness, MapState, Operation};
-use crate::status::{check_stalls, check_stop, list_corrupt_data, list_damaged_groups};
+use crate::status::{check_silent_servers, check_stalls, check_stop, list_corrupt_data, list_damaged_groups};
 
 const GROUP: GroupIndex = GroupIndex(0);
 
@@ -142,6 +142,10 @@ fn removal_waits_for_a_stalled_holder() {
     let changes = names.clone().map(|name| (name, RemoveLost));
     let check_removal = |state: &MapState| state.check_last_copies(&changes, &coded).map(drop);
     check_stalls(&cluster.state, &create_stalls(other, 60), &names, check_removal).unwrap();
+    check_silent_servers(&cluster.state, &[ServerId(other)], &names, check_removal).unwrap();
+    assert!(
+        check_silent_servers(&cluster.state, &[ServerId(first)], &names, check_removal).unwrap_err().is_transient()
+    );
     for (liveness, seconds) in [(Liveness::Healthy, 2), (Liveness::Healthy, 60), (Liveness::Stalled, 2)] {
         cluster.set_liveness(&[first], liveness);
         let refusal = check_stalls(&cluster.state, &create_stalls(first, seconds), &names, check_removal).unwrap_err();
