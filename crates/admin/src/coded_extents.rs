@@ -257,6 +257,7 @@ mod tests {
             copied_disk_incarnation: Default::default(),
             maintenance: None,
             was_active_at_loss: false,
+            directory_checksum: 0,
             exclusion: None,
         };
         let map = ClusterMap {

@@ -12,7 +12,7 @@ use epochfs_types::ServerId;
 
 use crate::detector::ProbeResult;
 use crate::service::Service;
-use crate::state::Operation;
+use crate::state::{MapState, Operation};
 
 const PROBE_TIMEOUT: Duration = Duration::from_millis(500);
 
@@ -57,6 +57,8 @@ impl Service {
                 view.state.map.servers[&server_id].name
             )));
         }
-        Ok(view.state.check_store_name(request))
+        let checks =
+            [MapState::check_store_name, MapState::check_old_disk_mounts, MapState::check_unrecorded_directories];
+        Ok(checks.into_iter().try_for_each(|check| check(&view.state, request)))
     }
 }

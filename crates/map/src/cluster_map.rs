@@ -59,6 +59,9 @@ pub struct Server {
     /// Set while an approved stop is in effect. Its data is then not repaired.
     #[serde(with = "epochfs_types::since_v4")]
     pub maintenance: Option<Maintenance>,
+    /// Checksum of the names of its directories, or 0 if they are unknown. It exposes an outdated list in a backup.
+    #[serde(with = "epochfs_types::since_v5")]
+    pub directory_checksum: u32,
 }
 
 /// A planned stop of a server. The times are the map service's wall times.

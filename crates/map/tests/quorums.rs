@@ -29,6 +29,7 @@ fn generate_map(random: &mut StdRng) -> ClusterMap {
             old_disk_incarnation: Incarnation(0),
             copied_disk_incarnation: Incarnation(0),
             was_active_at_loss: false,
+            directory_checksum: 0,
             maintenance: None,
         };
         (ServerId(index), server)

@@ -21,6 +21,7 @@ pub fn create_servers(server_count: u32) -> BTreeMap<ServerId, Server> {
         copied_disk_incarnation: Default::default(),
         maintenance: None,
         was_active_at_loss: false,
+        directory_checksum: 0,
         exclusion: None,
     };
     BTreeMap::from_iter((0..server_count).map(|index| (ServerId(index), create_server(index))))

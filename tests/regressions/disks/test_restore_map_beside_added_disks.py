@@ -7,9 +7,17 @@ import os
 import re
 import signal
 
-import pytest
-from harness.cluster import list_names, read_log, run_epochfs, serve_node, show_epochfs, start_cluster, stop_nodes
-from harness.environment import IS_CONTROL, STATE_DIRECTORY
+from harness.cluster import (
+    list_names,
+    read_log,
+    run_epochfs,
+    serve_node,
+    show_epochfs,
+    start_cluster,
+    start_nodes,
+    stop_nodes,
+)
+from harness.environment import CLUSTER_DIRECTORY, IS_CONTROL, STATE_DIRECTORY
 from harness.operations import reset_service
 from harness.processes import run_program, wait_until
 from harness.storage_faults import get_data_directory, write_files
@@ -19,7 +27,6 @@ def list_server_ids(name):
     return re.findall(r"storage server started server_id=(\d+)", read_log(name))
 
 
-@pytest.mark.xfail(reason="known issue; the restored record lacks the added disk", strict=False)
 def test_store_on_an_added_disk_survives_a_map_restore():
     start_cluster("--servers", 5, "--mounts", 1, "--groups", 8, "--capacity", "256MiB")
     write_files(8)
@@ -41,3 +48,12 @@ def test_store_on_an_added_disk_survives_a_map_restore():
         wait_until(lambda n=name, p=process: len(list_server_ids(n)) > 1 or p.poll() is not None, 60, name)
     show_epochfs("status")
     assert all(len(set(list_server_ids(name))) == 1 for name in names), "the stores were replaced with empty ones"
+
+    for name in [] if IS_CONTROL else names:
+        assert "append those disks to node.directories" in read_log(name).splitlines()[-1]
+        run_program("find", get_data_directory(name), "-type", "f", "-delete")
+        path, entry = CLUSTER_DIRECTORY / f"{name}.toml", f'"data/{name}"'
+        path.write_text(path.read_text().replace(entry, f'{entry}, "{STATE_DIRECTORY}/new-disk-of-{name}"'))
+        start_nodes([name])
+        wait_until(lambda name=name: len(list_server_ids(name)) > 1, 60, name)
+        assert len(set(list_server_ids(name))) == 1

@@ -5,6 +5,7 @@ use epochfs_protocol::map::{CodingStatistics, RegisterServer, RegistrationRefusa
 use epochfs_runtime::{Safeguard, is_safeguard_enabled, record_coverage};
 use epochfs_types::{FeatureVersion, Incarnation, ServerId};
 
+use super::replacement::compute_directory_checksum;
 use super::{Change, Liveness, MapState, ServerRecord, ServerReport, has_unrepaired_extents, is_full};
 use crate::text::validate_label;
 
@@ -113,6 +114,7 @@ impl MapState {
             copied_disk_incarnation: Incarnation(0),
             maintenance: None,
             was_active_at_loss: false,
+            directory_checksum: 0,
         };
         let configured_failure_domain =
             same_name_id.and_then(|id| self.server_records[&id].configured_failure_domain.clone());
@@ -153,6 +155,9 @@ impl MapState {
         (server.name, server.address) = (request.name, request.address);
         (server.capacity_bytes, record.mount_points) = (request.capacity_bytes, request.mount_points);
         (record.stored_incarnation, record.log_position) = (request.stored_incarnation, request.log_position);
+        if self.map.feature_version >= FeatureVersion::V5 {
+            server.directory_checksum = compute_directory_checksum(&record.mount_points);
+        }
         record.directory_sequence = (self.map.feature_version >= FeatureVersion::V5).then_some(0);
         (record.start_id, record.is_superseded) = (request.start_id, false);
         // A server that is down stays so until its first heartbeat. Its groups would otherwise be sealed while it starts.

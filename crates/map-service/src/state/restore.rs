@@ -38,6 +38,10 @@ impl Restoration {
             } else if old_server.is_none_or(|old| old.incarnation != server.incarnation) {
                 record.configured_failure_domain = Some(UNKNOWN_FAILURE_DOMAIN.to_owned());
             }
+            if old_server.is_some_and(|old| old.incarnation != server.incarnation) {
+                // Each incarnation numbers its reports from 1.
+                record.directory_sequence = record.directory_sequence.map(|_| 0);
+            }
             record.old_disk_incarnation = record.old_disk_incarnation.max(server.old_disk_incarnation);
             if old_server.is_some_and(|old| old.incarnation < record.old_disk_incarnation) {
                 // The backup has the position of the disk that the old one has replaced.

@@ -2,6 +2,7 @@
 
 use epochfs_map::ExistingFiles;
 use epochfs_protocol::admin::DiscardLostData;
+use epochfs_protocol::disks::RecordDirectories;
 use epochfs_protocol::namespace::{NamespaceIdentity, RecordNamespaceQuorums};
 
 use super::*;
@@ -111,4 +112,24 @@ fn replaced_servers_count_until_the_metadata_service_has_a_later_map() {
         (is_recorded, quorums.server_ids.len(), quorums.has_fenced_majority(1), quorums.has_fenced_majority(2))
     });
     assert_eq!(results, [(false, 5, true, false), (true, 3, true, false)]);
+}
+
+#[test]
+fn new_store_is_refused_if_the_backup_lacks_an_added_directory() {
+    let mut cluster = Cluster::new(4, 8);
+    let list_mount_points = |names: &[&str]| names.iter().map(|name| (name.to_string(), "/".to_owned())).collect();
+    let backups = [(1, &["/a"][..]), (2, &["/a", "/b"])].map(|(sequence, names)| {
+        let (member, mount_points) = (cluster.get_member(0), list_mount_points(names));
+        let request = RecordDirectories { member, sequence, mount_points, capacity_bytes: CAPACITY_BYTES };
+        cluster.apply(Operation::RecordDirectories(request));
+        cluster.state.clone()
+    });
+    let results = backups.map(|backup| {
+        let restored = restore_cluster(Cluster::default(), backup, &cluster);
+        [(99, &["/a"][..]), (99, &["/a", "/b"]), (0, &["/b"])].map(|(store_id, names)| {
+            let (mount_points, request) = (list_mount_points(names), cluster.create_registration(0));
+            restored.state.check_unrecorded_directories(&RegisterServer { store_id, mount_points, ..request }).is_ok()
+        })
+    });
+    assert_eq!(results, [[false, true, true], [true; 3]]);
 }
