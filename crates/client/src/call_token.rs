@@ -2,7 +2,7 @@
 //!
 //! Invariant: once a withdrawn call is *settled*, each of its changes is ordered before every later call of every
 //! client, or never takes effect. Each step that changes a file or a name therefore starts with [`begin_change`], or
-//! has a deadline that it records with [`begin_request`].
+//! has a deadline that it records with [`CallToken::begin_request`].
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -125,6 +125,16 @@ impl CallToken {
         }
     }
 
+    /// Fails if the call is withdrawn. Otherwise its request can take effect until the `CLOCK_BOOTTIME` `deadline`.
+    pub(crate) fn begin_request(&self, deadline: Duration) -> Result<(), Error> {
+        let mut state = self.0.state.lock();
+        if state.must_stop() {
+            return Err(Error::Interrupted);
+        }
+        state.deadline = state.deadline.max(deadline);
+        Ok(())
+    }
+
     fn update_state(&self, update: impl FnOnce(&mut State)) {
         let mut state = self.0.state.lock();
         update(&mut state);
@@ -134,7 +144,7 @@ impl CallToken {
     }
 }
 
-fn find_current_token() -> Option<CallToken> {
+pub(crate) fn find_current_token() -> Option<CallToken> {
     CURRENT_TOKEN.try_with(Clone::clone).ok().flatten()
 }
 
@@ -169,17 +179,6 @@ pub fn prevent_withdrawal() -> ChangeGuard {
 /// Returns whether the current call is withdrawn, so that its caller may not get its result.
 pub fn is_call_withdrawn() -> bool {
     find_current_token().is_some_and(|token| token.0.state.lock().is_withdrawn)
-}
-
-/// Fails if the current call is withdrawn. Otherwise its request can take effect until the `CLOCK_BOOTTIME` `deadline`.
-pub(crate) fn begin_request(deadline: Duration) -> Result<(), Error> {
-    let Some(token) = find_current_token() else { return Ok(()) };
-    let mut state = token.0.state.lock();
-    if state.must_stop() {
-        return Err(Error::Interrupted);
-    }
-    state.deadline = deadline;
-    Ok(())
 }
 
 /// Returns whether the drop of a future withdraws the current call, whose caller then continues without its result.

@@ -77,6 +77,11 @@ pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {
         SendQueue::default()
     }
 
+    /// Returns the kernel's upper estimate of the round trip. A peer that is busy or paused does not raise it.
+    fn estimate_round_trip(&self) -> Duration {
+        Duration::ZERO
+    }
+
     /// Returns whether the peer's kernel has not acknowledged a retransmission or a probe.
     fn has_unanswered_retry(&self) -> bool {
         false
@@ -110,15 +115,14 @@ impl Stream for TcpStream {
         SendQueue { unacknowledged_bytes, unsent_bytes }
     }
 
-    #[allow(unsafe_code)]
+    fn estimate_round_trip(&self) -> Duration {
+        let info = read_tcp_info(self);
+        Duration::from_micros(u64::from(info.tcpi_rtt) + 4 * u64::from(info.tcpi_rttvar))
+    }
+
     fn has_unanswered_retry(&self) -> bool {
-        // The first fields of `struct tcp_info`.
-        let mut fields = [0u8; 4];
-        let (pointer, mut length) = (fields.as_mut_ptr().cast(), fields.len() as libc::socklen_t);
-        // SAFETY: the kernel writes at most `length` bytes to `fields`.
-        unsafe { libc::getsockopt(self.as_raw_fd(), libc::IPPROTO_TCP, libc::TCP_INFO, pointer, &raw mut length) };
-        let [_state, _congestion_state, retransmission_count, probe_count] = fields;
-        retransmission_count > 0 || probe_count > 0
+        let info = read_tcp_info(self);
+        info.tcpi_retransmits > 0 || info.tcpi_probes > 0
     }
 
     fn move_to_current_runtime(&mut self) -> io::Result<()> {
@@ -140,6 +144,23 @@ impl Stream for TcpStream {
                 result => return Poll::Ready(result),
             }
         }
+    }
+}
+
+#[allow(unsafe_code)]
+fn read_tcp_info(stream: &TcpStream) -> libc::tcp_info {
+    let mut length = size_of::<libc::tcp_info>() as libc::socklen_t;
+    // SAFETY: the structure consists of integers, and the kernel writes at most `length` bytes to it.
+    unsafe {
+        let mut info: libc::tcp_info = std::mem::zeroed();
+        libc::getsockopt(
+            stream.as_raw_fd(),
+            libc::IPPROTO_TCP,
+            libc::TCP_INFO,
+            (&raw mut info).cast(),
+            &raw mut length,
+        );
+        info
     }
 }
 

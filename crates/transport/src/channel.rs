@@ -6,9 +6,9 @@ mod send_credit;
 use std::convert::Infallible;
 use std::future::poll_fn;
 use std::marker::PhantomData;
-use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
@@ -25,10 +25,10 @@ use tokio::time::Instant;
 use self::send_credit::{SendCredit, Step};
 use crate::endpoint::Settings;
 use crate::frame::{Frame, FrameKind, decode_body};
-use crate::liveness::{Activity, CHECK_INTERVAL, KEEPALIVE_INTERVAL, MAX_SILENT_CHECK_COUNT};
+use crate::liveness::{Activity, CHECK_INTERVAL, KEEPALIVE_INTERVAL, MAX_SILENT_CHECK_COUNT, count_congestion_checks};
 use crate::outbox::Outbox;
 use crate::queue_report::{MIN_REPORT_INTERVAL, QueueReport, ReportBody};
-use crate::socket::Socket;
+use crate::socket::{Socket, WeakSocket};
 use crate::wire::{FrameReader, Wire, yield_after_large_frame};
 use crate::{Payload, TransportError, handshake, handshake_queue, tunnel};
 
@@ -110,6 +110,7 @@ struct ConnectionState {
     is_handshaking: AtomicBool,
     /// The result of the handshake.
     version: SetOnce<FeatureVersion>,
+    socket: OnceLock<WeakSocket>,
 }
 
 impl ConnectionState {
@@ -247,6 +248,10 @@ impl ConnectionState {
         }
     }
 
+    fn find_path_delay(&self) -> Option<Duration> {
+        Some(self.socket.get()?.upgrade()?.get_path_delay())
+    }
+
     /// Returns an error when the server, which sends keepalive frames while it has requests, has been silent too long.
     ///
     /// During the silence the kernel probes the peer of `socket`, so that a machine that has restarted resets it.
@@ -256,7 +261,9 @@ impl ConnectionState {
         socket: Option<Socket>,
     ) -> Result<Infallible, TransportError> {
         let mut silent_check_count = 0;
-        while silent_check_count < MAX_SILENT_CHECK_COUNT {
+        while silent_check_count < MAX_SILENT_CHECK_COUNT
+            || silent_check_count < MAX_SILENT_CHECK_COUNT + self.find_path_delay().map_or(0, count_congestion_checks)
+        {
             while self.table.lock().unanswered_count == 0 {
                 silent_check_count = 0;
                 self.first_call_started.notified().await;
@@ -312,6 +319,7 @@ impl ConnectionState {
         self.is_handshaking.store(false, Relaxed);
         let Wire { peer_credential_id, mut reader, mut writer, path } = result?;
         writer.lends_payloads = true;
+        self.socket.get_or_init(|| reader.get_socket().downgrade());
         let version = writer.version;
         self.version.set(version).expect("a connection has one handshake");
         let (input, output) = (reader.activity.clone(), writer.activity.clone());
@@ -374,7 +382,7 @@ impl Channel {
         self.start_call_with_id(M::ID, request, payload)
     }
 
-    fn start_call_with_id<M: Method>(&self, method_id: u16, request: &M, payload: Payload) -> Call<M> {
+    pub(crate) fn start_call_with_id<M: Method>(&self, method_id: u16, request: &M, payload: Payload) -> Call<M> {
         let kind = if payload.is_high_priority { FrameKind::HighPriorityRequest } else { FrameKind::Request };
         let state = Frame::encode(kind, 0, request, payload).map(|mut frame| {
             frame.header.method_id = method_id.into();
@@ -430,6 +438,12 @@ impl Channel {
         let is_handshaking =
             connection.as_ref().is_some_and(|connection| connection.state.is_handshaking.load(Relaxed));
         if is_handshaking { 2 * handshake_queue::MAX_WAIT } else { Duration::ZERO }
+    }
+
+    /// Returns the time that a round trip of the open connection spends in the network's queues, by the kernel's estimate.
+    pub(crate) fn find_path_delay(&self) -> Option<Duration> {
+        let connection = self.0.connection.lock().clone()?;
+        connection.state.find_path_delay()
     }
 
     /// Returns the server's last report on the current connection, unless it has expired.

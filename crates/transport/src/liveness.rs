@@ -18,6 +18,11 @@ pub(crate) const MAX_STALLED_CHECK_COUNT: u32 = 4;
 /// A transfer that moves less between two checks is stalled.
 const MIN_PROGRESS_BYTES: u64 = 4096;
 
+/// Returns the further checks that a connection gets for `path_delay`: enough for two retransmissions and a reply.
+pub(crate) fn count_congestion_checks(path_delay: Duration) -> u32 {
+    (8 * path_delay).div_duration_f32(CHECK_INTERVAL) as u32
+}
+
 /// Counters of one direction of a connection.
 #[derive(Default)]
 pub(crate) struct Activity {

@@ -1,18 +1,22 @@
 //! Calls to the leader of a Raft service.
 
+mod attempts;
+
 use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use epochfs_protocol::service::{FORWARDING_FLAG, GetMemberAddresses};
+use epochfs_protocol::service::GetMemberAddresses;
 use epochfs_protocol::{LeaderResponse, Method, NotLeader, Role};
 use epochfs_runtime::{Backoff, Task, get_random_u64, spawn_owned};
 use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
+use tokio::time::{Instant, timeout_at};
 
-use crate::{Channel, Endpoint, TransportError};
+use self::attempts::{Attempts, Progress, Route};
+use crate::{Call, Channel, Endpoint, Payload, TransportError};
 
 const MIN_BACKOFF: Duration = Duration::from_millis(20);
 const MAX_BACKOFF: Duration = Duration::from_secs(1);
@@ -21,6 +25,10 @@ const MAX_BACKOFF: Duration = Duration::from_secs(1);
 const SEARCH_DELAY: Duration = Duration::from_millis(300);
 /// Mean time between two attempts to connect to the members that have no connection.
 const STANDBY_CONNECT_INTERVAL: Duration = Duration::from_secs(30);
+/// Each timeout is longer by this multiple of [`Channel::find_path_delay`].
+const PATH_DELAY_FACTOR: u32 = 3;
+/// The timeout of a query that may be in a long queue. It exceeds the time after which a silent connection fails.
+const QUEUED_QUERY_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// The result of a call, and the address to which it went.
 type Attempt<T> = (Result<LeaderResponse<T>, TransportError>, String);
@@ -79,6 +87,7 @@ impl Members {
 pub struct ServiceClient {
     endpoint: Endpoint,
     members: Arc<Mutex<Members>>,
+    progress: Arc<Mutex<Progress>>,
     /// Starts when a call has found the leader.
     refresh_task: Arc<OnceLock<Task>>,
 }
@@ -99,7 +108,12 @@ impl ServiceClient {
             forwarder_address: None,
             has_logged_empty_service: false,
         };
-        Self { endpoint, members: Arc::new(Mutex::new(members)), refresh_task: Arc::default() }
+        Self {
+            endpoint,
+            members: Arc::new(Mutex::new(members)),
+            progress: Arc::default(),
+            refresh_task: Arc::default(),
+        }
     }
 
     /// Returns the known addresses, starting with the most likely leader.
@@ -115,7 +129,10 @@ impl ServiceClient {
         loop {
             let factor = 0.5 + get_random_u64() as f64 / u64::MAX as f64;
             tokio::time::sleep(STANDBY_CONNECT_INTERVAL.mul_f64(factor)).await;
-            self.get_addresses().iter().for_each(|address| self.get_channel(address).open_connection());
+            let addresses = self.get_addresses();
+            if addresses.first().is_some_and(|address| self.measure_congestion_margin(address).is_zero()) {
+                addresses.iter().for_each(|address| self.get_channel(address).open_connection());
+            }
         }
     }
 
@@ -129,8 +146,36 @@ impl ServiceClient {
         }
     }
 
-    async fn query_member(&self, address: &str) -> Option<NotLeader> {
-        self.get_channel(address).call(&GetMemberAddresses, Self::REFRESH_INTERVAL).await.ok()
+    async fn query_member(&self, address: &str, timeout: Duration) -> Result<NotLeader, TransportError> {
+        let mut call = self.get_channel(address).start_call(&GetMemberAddresses, Payload::default());
+        self.receive_reply(&mut call, address, Instant::now() + timeout).await.unwrap_or(Err(TransportError::TimedOut))
+    }
+
+    /// Returns the time to add to a timeout, because packets to `address` wait in the network.
+    fn measure_congestion_margin(&self, address: &str) -> Duration {
+        let path_delay = self.get_channel(address).find_path_delay();
+        let mut progress = self.progress.lock();
+        progress.path_delay = path_delay.unwrap_or(progress.path_delay);
+        progress.path_delay * PATH_DELAY_FACTOR
+    }
+
+    /// Returns the reply to `call`, or `None` once `deadline` and the congestion margin of `address` have passed.
+    async fn receive_reply<M: Method>(
+        &self,
+        call: &mut Call<M>,
+        address: &str,
+        deadline: Instant,
+    ) -> Option<Result<M::Response, TransportError>> {
+        let mut extended_deadline = deadline;
+        loop {
+            if let Ok(reply) = timeout_at(extended_deadline, call.receive_reply()).await {
+                return Some(reply.map(|reply| reply.response));
+            }
+            extended_deadline = deadline + self.measure_congestion_margin(address);
+            if extended_deadline <= Instant::now() {
+                return None;
+            }
+        }
     }
 
     /// Asks the presumed leader, or else the forwarder. Returns whether either has a current list.
@@ -139,15 +184,24 @@ impl ServiceClient {
             let members = self.members.lock();
             (members.leader_address.clone(), members.forwarder_address.clone())
         };
-        if let Some(address) = &leader_address
-            && let Some(reply) = self.query_member(address).await
-        {
-            let mut members = self.members.lock();
-            members.forwarder_address.take_if(|address| Some(&*address) == forwarder_address.as_ref());
-            return members.apply_leader_reply(address, reply);
+        if let Some(address) = &leader_address {
+            // A running call finds a new leader by itself, so the query can wait for as long as its connection lasts.
+            let is_busy = forwarder_address.is_none() && self.progress.lock().has_running_calls();
+            let timeout = if is_busy { QUEUED_QUERY_TIMEOUT } else { Self::REFRESH_INTERVAL };
+            match self.query_member(address, timeout).await {
+                Ok(reply) => {
+                    let mut members = self.members.lock();
+                    members.forwarder_address.take_if(|address| Some(&*address) == forwarder_address.as_ref());
+                    let may_lead = members.apply_leader_reply(address, reply);
+                    self.progress.lock().last_query_reply = may_lead.then(|| (address.clone(), Instant::now()));
+                    return may_lead;
+                }
+                Err(_) if is_busy => return true,
+                Err(_) => {}
+            }
         }
         let Some(address) = forwarder_address else { return false };
-        let Some(mut reply) = self.query_member(&address).await else { return false };
+        let Ok(mut reply) = self.query_member(&address, Self::REFRESH_INTERVAL).await else { return false };
         reply.leader_address.get_or_insert(address);
         self.members.lock().apply_redirect(reply);
         true
@@ -161,7 +215,7 @@ impl ServiceClient {
             (Vec::from_iter(members.list_addresses().cloned()), members.leader_address.clone())
         };
         let queries = addresses.iter().map(|address| async move {
-            let reply = self.query_member(address).await?;
+            let reply = self.query_member(address, Self::REFRESH_INTERVAL).await.ok()?;
             self.members.lock().add_addresses(reply.member_addresses);
             Some((address, reply.leader_address))
         });
@@ -183,7 +237,8 @@ impl ServiceClient {
     async fn wait_for_search_delay(&self, pending_addresses: &[String]) {
         tokio::time::sleep(SEARCH_DELAY * (pending_addresses.len() as u32).pow(2)).await;
         if let Some(address) = pending_addresses.last() {
-            tokio::time::sleep(self.get_channel(address).get_timeout_extension()).await;
+            let extension = self.get_channel(address).get_timeout_extension();
+            tokio::time::sleep(extension + self.measure_congestion_margin(address)).await;
         }
     }
 
@@ -191,63 +246,68 @@ impl ServiceClient {
     ///
     /// It fails only if every known address returns a permanent error, the caller's credential is revoked, or an
     /// administrator finds the map service empty. Wrap it in a timeout to bound the wait.
+    ///
+    /// After `attempt_timeout` without progress it looks for another leader or path, and still accepts the first reply.
     pub async fn call_leader<T, M: Method<Response = LeaderResponse<T>>>(
         &self,
         request: &M,
         attempt_timeout: Duration,
     ) -> Result<T, TransportError> {
-        // A follower cannot confer the role of an administrator, whose connection uses a tunnel instead.
-        let forwarder_address =
-            self.members.lock().forwarder_address.clone().filter(|_| M::ROLE != Role::Administrator);
-        if let Some(address) = forwarder_address {
-            if let Some(response) = Box::pin(self.call_through_follower(&address, request, attempt_timeout)).await? {
-                return Ok(response);
+        let attempts = Attempts::new(self, request, attempt_timeout);
+        let route = {
+            let members = self.members.lock();
+            // A follower cannot confer the role of an administrator, whose connection uses a tunnel instead.
+            match members.forwarder_address.clone().filter(|_| M::ROLE != Role::Administrator) {
+                Some(address) => Some(Route { address, is_forwarded: true }),
+                None => members.leader_address.clone().map(|address| Route { address, is_forwarded: false }),
             }
-            self.members.lock().forwarder_address.take_if(|forwarder_address| *forwarder_address == address);
-        }
-        let (leader_address, mut failed_attempt) = (self.members.lock().leader_address.clone(), None);
-        if let Some(address) = leader_address {
-            match self.get_channel(&address).call(request, attempt_timeout).await {
+        };
+        let mut failed_attempt = None;
+        if let Some(route) = route {
+            match attempts.run_attempt(route.clone()).await {
                 Ok(Ok(response)) => return Ok(response),
-                result => failed_attempt = Some((result, address)),
+                Err(TransportError::Revoked) => return Err(TransportError::Revoked),
+                _ if route.is_forwarded => {
+                    self.members.lock().forwarder_address.take_if(|address| *address == route.address);
+                }
+                result => failed_attempt = Some((result, route.address)),
             }
         }
         // The search's state is large, and most calls do not need it.
-        Box::pin(self.search_leader(request, attempt_timeout, failed_attempt)).await
-    }
-
-    /// Has the follower at `address` forward `request`. Returns `None` if that brings no answer of a leader.
-    async fn call_through_follower<T, M: Method<Response = LeaderResponse<T>>>(
-        &self,
-        address: &str,
-        request: &M,
-        attempt_timeout: Duration,
-    ) -> Result<Option<T>, TransportError> {
-        match self.get_channel(address).call_with_id(M::ID | FORWARDING_FLAG, request, attempt_timeout).await {
-            Ok(Ok(response)) => Ok(Some(response)),
-            Err(TransportError::Revoked) => Err(TransportError::Revoked),
-            Ok(Err(_)) | Err(_) => Ok(None),
-        }
+        Box::pin(self.search_leader(&attempts, failed_attempt)).await
     }
 
     async fn search_leader<T, M: Method<Response = LeaderResponse<T>>>(
         &self,
-        request: &M,
-        attempt_timeout: Duration,
+        attempts: &Attempts<'_, M>,
         mut failed_attempt: Option<Attempt<T>>,
     ) -> Result<T, TransportError> {
-        let (mut backoff, mut unreachable_addresses) = (Backoff::new(MIN_BACKOFF, MAX_BACKOFF), BTreeSet::new());
-        loop {
-            let search =
-                self.try_each_member(request, attempt_timeout, failed_attempt.take(), &mut unreachable_addresses);
-            if let Some(response) = search.await? {
-                // The task must not own itself.
-                let create_client = || Self { refresh_task: Arc::default(), ..self.clone() };
-                self.refresh_task.get_or_init(|| spawn_owned(create_client().refresh_members()));
-                return Ok(response);
+        let search = async {
+            let (mut backoff, mut unreachable_addresses) = (Backoff::new(MIN_BACKOFF, MAX_BACKOFF), BTreeSet::new());
+            loop {
+                match self.try_each_member(attempts, failed_attempt.take(), &mut unreachable_addresses).await {
+                    Ok(None) => tokio::time::sleep(backoff.take_jittered_delay()).await,
+                    Ok(Some(response)) => return Ok(response),
+                    Err(error) => return Err(error),
+                }
             }
-            tokio::time::sleep(backoff.take_jittered_delay()).await;
-        }
+        };
+        let response = tokio::select! {
+            biased;
+            result = search => result?,
+            (Route { address, is_forwarded }, response) = attempts.receive_late_reply() => {
+                let mut members = self.members.lock();
+                match is_forwarded {
+                    true => members.forwarder_address = Some(address),
+                    false => (members.leader_address, members.is_leader_confirmed) = (Some(address), true),
+                }
+                response
+            }
+        };
+        // The task must not own itself.
+        let create_client = || Self { refresh_task: Arc::default(), ..self.clone() };
+        self.refresh_task.get_or_init(|| spawn_owned(create_client().refresh_members()));
+        Ok(response)
     }
 
     /// Tries each address at most once, and returns `None` if a later attempt may succeed. `failed_attempt` is the first.
@@ -259,14 +319,13 @@ impl ServiceClient {
     /// long poll. The other addresses are tried again meanwhile.
     async fn try_each_member<T, M: Method<Response = LeaderResponse<T>>>(
         &self,
-        request: &M,
-        attempt_timeout: Duration,
+        attempts: &Attempts<'_, M>,
         mut failed_attempt: Option<Attempt<T>>,
         unreachable_addresses: &mut BTreeSet<String>,
     ) -> Result<Option<T>, TransportError> {
         let (mut tried_addresses, mut pending_addresses) = (Vec::new(), Vec::new());
         let mut named_addresses = BTreeSet::new();
-        let (mut attempts, mut has_redirect) = (FuturesUnordered::new(), false);
+        let (mut pending_attempts, mut has_redirect) = (FuturesUnordered::new(), false);
         let mut permanent_error = Some(TransportError::Unreachable("the service has no configured address".to_owned()));
         loop {
             let (next_address, leader_address) = {
@@ -280,17 +339,18 @@ impl ServiceClient {
             if let Some(address) = next_address {
                 tried_addresses.push(address.clone());
                 pending_addresses.push(address.clone());
-                attempts.push(async move {
+                let is_named_leader = leader_address.as_ref() == Some(&address);
+                pending_attempts.push(async move {
                     match known_result {
                         Some(result) => (result, address),
-                        None => (self.get_channel(&address).call(request, attempt_timeout).await, address),
+                        None => (attempts.try_member(&address, is_named_leader).await, address),
                     }
                 });
             }
             let is_leader_pending = leader_address.is_some_and(|address| pending_addresses.contains(&address));
             let attempt = tokio::select! {
                 biased;
-                attempt = attempts.next() => attempt,
+                attempt = pending_attempts.next() => attempt,
                 () = self.wait_for_search_delay(&pending_addresses), if !is_leader_pending && (!is_exhausted || has_redirect) => {
                     if is_exhausted {
                         if !pending_addresses.iter().any(|address| named_addresses.contains(address)) {
@@ -320,15 +380,18 @@ impl ServiceClient {
                     }
                     if M::ROLE != Role::Administrator
                         && redirect.leader_address.as_ref().is_some_and(|leader| unreachable_addresses.contains(leader))
-                        && let Some(response) = self.call_through_follower(&address, request, attempt_timeout).await?
+                        && let Some(response) = call_through_follower(attempts, &address, unreachable_addresses).await?
                     {
                         let mut members = self.members.lock();
                         members.apply_redirect(redirect);
                         members.forwarder_address = Some(address);
                         return Ok(Some(response));
                     }
-                    let has_failed =
-                        |leader: &mut String| tried_addresses.contains(leader) && !pending_addresses.contains(leader);
+                    let has_failed = |leader: &mut String| {
+                        tried_addresses.contains(leader)
+                            && !pending_addresses.contains(leader)
+                            && !attempts.is_queued_at(leader)
+                    };
                     redirect.leader_address.take_if(has_failed);
                     let (is_leader_unknown, mut members) = (redirect.leader_address.is_none(), self.members.lock());
                     members.apply_redirect(redirect);
@@ -356,6 +419,9 @@ impl ServiceClient {
                     }
                     return Ok(None);
                 }
+                Some((Err(TransportError::TimedOut), address)) if attempts.is_queued_at(&address) => {
+                    permanent_error = None
+                }
                 Some((Err(error), address)) => {
                     tracing::debug!(address, method_id = M::ID, %error, "call to a service member failed");
                     self.members.lock().demote_address(&address);
@@ -367,5 +433,26 @@ impl ServiceClient {
                 }
             }
         }
+    }
+}
+
+/// Has the follower at `address` forward the request. Returns `None` if that brings no answer of a leader.
+///
+/// It sends nothing while another follower that is not among `unreachable_addresses` forwards a copy.
+async fn call_through_follower<T, M: Method<Response = LeaderResponse<T>>>(
+    attempts: &Attempts<'_, M>,
+    address: &str,
+    unreachable_addresses: &BTreeSet<String>,
+) -> Result<Option<T>, TransportError> {
+    let is_other_forwarder = |route: &Route| {
+        route.is_forwarded && route.address != address && !unreachable_addresses.contains(&route.address)
+    };
+    if attempts.list_overdue_routes().iter().any(is_other_forwarder) {
+        return Ok(None);
+    }
+    match attempts.run_attempt(Route { address: address.to_owned(), is_forwarded: true }).await {
+        Ok(Ok(response)) => Ok(Some(response)),
+        Err(TransportError::Revoked) => Err(TransportError::Revoked),
+        Ok(Err(_)) | Err(_) => Ok(None),
     }
 }

@@ -4,8 +4,9 @@ use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::io::{self, IoSlice};
 use std::pin::Pin;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use bytes::{Buf, Bytes};
 use epochfs_runtime::Stream;
@@ -14,6 +15,9 @@ use smallvec::SmallVec;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 const MAX_WRITE_SLICE_COUNT: usize = 256;
+/// A shorter round trip is no sign of congestion, and needs no longer timeout.
+const MAX_ORDINARY_ROUND_TRIP: Duration = Duration::from_millis(250);
+const MAX_PATH_DELAY: Duration = Duration::from_secs(5);
 
 /// Outgoing bytes.
 pub(crate) struct Part {
@@ -33,6 +37,15 @@ struct SocketState {
 #[derive(Clone)]
 pub(crate) struct Socket(Arc<Mutex<SocketState>>);
 
+/// It does not keep the stream open.
+pub(crate) struct WeakSocket(Weak<Mutex<SocketState>>);
+
+impl WeakSocket {
+    pub fn upgrade(&self) -> Option<Socket> {
+        self.0.upgrade().map(Socket)
+    }
+}
+
 impl Socket {
     pub fn new(stream: Box<dyn Stream>) -> Self {
         Self(Arc::new(Mutex::new(SocketState { stream, lent_parts: VecDeque::new() })))
@@ -46,6 +59,15 @@ impl Socket {
     /// See [`Stream::move_to_current_runtime`].
     pub fn move_to_current_runtime(&self) -> io::Result<()> {
         self.0.lock().stream.move_to_current_runtime()
+    }
+
+    pub fn downgrade(&self) -> WeakSocket {
+        WeakSocket(Arc::downgrade(&self.0))
+    }
+
+    /// Returns the time that a round trip spends in the network's queues.
+    pub fn get_path_delay(&self) -> Duration {
+        self.0.lock().stream.estimate_round_trip().saturating_sub(MAX_ORDINARY_ROUND_TRIP).min(MAX_PATH_DELAY)
     }
 
     /// Returns the result of `operation` on the stream.

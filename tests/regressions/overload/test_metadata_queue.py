@@ -6,7 +6,6 @@ import os
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
 from harness.cluster import list_names, start_cluster
 from harness.environment import IS_CONTROL, KIB
 from harness.metrics import sum_metric
@@ -54,7 +53,6 @@ def test_queued_requests_do_not_evict_mount():
     assert [os.getxattr(path, "user.value") for path in paths] == [VALUE] * len(paths)
 
 
-@pytest.mark.xfail(reason="known issue", strict=False)
 def test_queued_requests_make_progress():
     """The connection needs 17 s for all requests. CONTROL=1 sends half of them, one at a time."""
     mount_point, rate = mount_with_rate_limit()

@@ -6,19 +6,19 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use epochfs_protocol::metadata::{
-    Access, LeaderTime, MAX_BATCH_MUTATION_COUNT, MetadataError, Mutate, MutateBatch, Operation, Outcome,
-};
+use epochfs_protocol::metadata::{Access, MAX_BATCH_MUTATION_COUNT, MetadataError, Mutate, Operation, Outcome};
 use epochfs_runtime::record_coverage;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
+use super::mutations::ChangeAttempt;
 use crate::Error;
 
 /// With fewer, the mutations of a few ranks would wait for each other's commits.
 const MAX_IN_FLIGHT_COUNT: usize = 4;
 
-type BatchResult = Result<Vec<Result<Outcome, MetadataError>>, Error>;
+/// A change gets its deadline only when its batch starts.
+pub(super) type BatchItem = (Mutate, Option<ChangeAttempt>);
 
 /// Returns whether the leader normally answers `operation` as soon as it is committed.
 pub(super) fn is_batchable(operation: &Operation) -> bool {
@@ -42,12 +42,25 @@ pub(super) fn is_batchable(operation: &Operation) -> bool {
 enum Wakeup {
     Result(Result<Outcome, Error>),
     /// The mutation is the last of this batch, and the senders belong to the others.
-    Send(MutateBatch, Vec<oneshot::Sender<Wakeup>>, InFlightGuard),
+    Send(Vec<BatchItem>, Vec<oneshot::Sender<Wakeup>>, InFlightGuard),
 }
 
 struct QueuedMutation {
-    item: (Mutate, Option<LeaderTime>),
+    item: BatchItem,
     sender: oneshot::Sender<Wakeup>,
+}
+
+/// What the recent round trips allow.
+#[derive(Clone, Copy)]
+pub(super) struct BatchLimits {
+    pub is_congested: bool,
+    pub max_mutation_count: usize,
+}
+
+impl Default for BatchLimits {
+    fn default() -> Self {
+        Self { is_congested: false, max_mutation_count: MAX_BATCH_MUTATION_COUNT }
+    }
 }
 
 #[derive(Default)]
@@ -56,19 +69,19 @@ struct Queue {
     /// The number of those that are not releases.
     urgent_count: usize,
     in_flight_count: usize,
-    is_congested: bool,
+    limits: BatchLimits,
 }
 
 impl Queue {
     /// Returns the mutations of the next batch, if it may start. Releases start none while another is in flight.
     fn take_batch(&mut self) -> Option<Vec<QueuedMutation>> {
         let is_urgent = self.urgent_count > 0 || self.mutations.len() >= MAX_BATCH_MUTATION_COUNT;
-        let limit = if is_urgent && !self.is_congested { MAX_IN_FLIGHT_COUNT } else { 1 };
+        let limit = if is_urgent && !self.limits.is_congested { MAX_IN_FLIGHT_COUNT } else { 1 };
         if self.mutations.is_empty() || self.in_flight_count >= limit {
             return None;
         }
         self.in_flight_count += 1;
-        let batch = Vec::from_iter(self.mutations.drain(..self.mutations.len().min(MAX_BATCH_MUTATION_COUNT)));
+        let batch = Vec::from_iter(self.mutations.drain(..self.mutations.len().min(self.limits.max_mutation_count)));
         self.urgent_count -=
             batch.iter().filter(|queued| queued.item.0.operation.get_released_handle().is_none()).count();
         Some(batch)
@@ -98,22 +111,22 @@ impl MutationBatches {
             batch.into_iter().map(|queued| (queued.item, queued.sender)).unzip();
         // The newest caller is usually running. If it has gone, the others are woken by the drop of their senders.
         let sender = senders.pop().expect("a batch is not empty");
-        drop(sender.send(Wakeup::Send(MutateBatch(items), senders, InFlightGuard(self.clone()))));
+        drop(sender.send(Wakeup::Send(items, senders, InFlightGuard(self.clone()))));
     }
 
     /// Makes one attempt of `request`. After `Pending`, the caller must send it by itself.
-    pub async fn attempt_mutation<F: Future<Output = BatchResult>>(
+    pub async fn attempt_mutation<F: Future<Output = Vec<Result<Outcome, Error>>>>(
         &self,
         request: Mutate,
-        deadline: Option<LeaderTime>,
-        is_congested: bool,
-        send_batch: impl FnOnce(MutateBatch) -> F,
+        change: Option<ChangeAttempt>,
+        get_limits: impl Fn() -> BatchLimits,
+        send_batch: impl FnOnce(Vec<BatchItem>) -> F,
     ) -> Result<Outcome, Error> {
-        let (sender, receiver) = oneshot::channel();
+        let ((sender, receiver), limits) = (oneshot::channel(), get_limits());
         self.update_queue(|queue| {
-            queue.is_congested = is_congested;
+            queue.limits = limits;
             queue.urgent_count += usize::from(request.operation.get_released_handle().is_none());
-            queue.mutations.push_back(QueuedMutation { item: (request, deadline), sender });
+            queue.mutations.push_back(QueuedMutation { item: (request, change), sender });
         });
         let (batch, senders, guard) = match receiver.await.map_err(|_| MetadataError::Pending)? {
             Wakeup::Result(result) => return result,
@@ -122,12 +135,10 @@ impl MutationBatches {
         if !senders.is_empty() {
             record_coverage("mutation: batched");
         }
-        let mut results = send_batch(batch).await.map(Vec::into_iter);
+        let mut results = send_batch(batch).await.into_iter();
+        self.0.lock().limits = get_limits();
         drop(guard);
-        let mut take_result = || match &mut results {
-            Ok(results) => Ok(results.next().unwrap_or(Err(MetadataError::Pending))?),
-            Err(error) => Err(error.clone()),
-        };
+        let mut take_result = || results.next().unwrap_or(Err(MetadataError::Pending.into()));
         senders.into_iter().for_each(|sender| drop(sender.send(Wakeup::Result(take_result()))));
         take_result()
     }
@@ -152,14 +163,16 @@ mod tests {
     /// Submits `operations` at once, checks that each gets its own result, and returns the length of each batch.
     async fn list_batch_lengths(operations: Vec<Operation>, is_congested: bool) -> Vec<usize> {
         let (batches, lengths) = (MutationBatches::default(), Mutex::new(Vec::new()));
-        let send_batch = async |MutateBatch(items)| {
+        let send_batch = async |items: Vec<BatchItem>| {
             lengths.lock().push(items.len());
             tokio::task::yield_now().await;
-            Ok(items.iter().map(|(request, _)| Ok(Outcome::ReservedIds(InodeId(request.request_id.0)))).collect())
+            items.iter().map(|(request, _)| Ok(Outcome::ReservedIds(InodeId(request.request_id.0)))).collect()
         };
         let attempts = operations.into_iter().zip(0..).map(async |(operation, index)| {
             let request = Mutate { session_id: SessionId(1), slot: 0, request_id: RequestId(index), operation };
-            let result = batches.attempt_mutation(request, None, is_congested, &send_batch).await;
+            let result = batches
+                .attempt_mutation(request, None, || BatchLimits { is_congested, ..Default::default() }, &send_batch)
+                .await;
             assert_eq!(result, Ok(Outcome::ReservedIds(InodeId(index))));
         });
         join_all(attempts).await;

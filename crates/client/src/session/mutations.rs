@@ -5,22 +5,17 @@ use std::task::Poll;
 use std::time::Duration;
 
 use epochfs_protocol::metadata::{
-    Access, InodeId, LeaderTime, LockStatus, MetadataError, Mutate, MutateBefore, Operation, Outcome,
+    Access, InodeId, LeaderTime, LockStatus, MetadataError, Mutate, MutateBatch, MutateBefore, Operation, Outcome,
 };
 use epochfs_runtime::{expect_more_events, get_boot_time, record_coverage};
 use epochfs_types::{FeatureVersion, RequestId};
 
-use super::mutation_batches::is_batchable;
+use super::mutation_batches::{BatchItem, BatchLimits, is_batchable};
+use super::round_trips::PROPOSAL_TIMEOUT;
 use super::slot_permits::FilePermit;
 use super::{RequestGuard, Session};
 use crate::Error;
-use crate::call_token::{begin_request, end_request, run_until_withdrawn};
-
-/// Time within which the leader must propose a change. It doubles each time that the leader has needed longer.
-const INITIAL_PROPOSAL_TIMEOUT: Duration = Duration::from_millis(500);
-/// It starts at this many recent round trips, if they are longer. A change waits for one before its batch starts.
-const PROPOSAL_ROUND_TRIP_COUNT: u32 = 4;
-const MAX_INITIAL_PROPOSAL_TIMEOUT: Duration = Duration::from_secs(4);
+use crate::call_token::{CallToken, end_request, find_current_token, run_until_withdrawn};
 
 /// No lock request has this ID, so the operation has no effect. No change has its outcome.
 const EMPTY_OPERATION: Operation = Operation::CancelLock { inode_id: InodeId::ROOT, lock_request_id: RequestId(0) };
@@ -43,6 +38,13 @@ impl LeaderClock {
         let elapsed_time = local_time.saturating_sub(self.received_at);
         LeaderTime { boot_time: self.leader_time.boot_time + elapsed_time - elapsed_time / 100, ..self.leader_time }
     }
+}
+
+/// An attempt of a change that has not been sent.
+pub(super) struct ChangeAttempt {
+    token: Option<CallToken>,
+    /// It doubles each time that the leader has needed longer for this change.
+    min_timeout: Duration,
 }
 
 /// Returns whether `operation` makes a change that an application has asked for, and that a later call can replace.
@@ -131,31 +133,71 @@ impl Session {
     }
 
     /// Returns `Pending` if `request` must be sent by itself.
-    async fn attempt_in_batch(&self, request: &Mutate, deadline: Option<LeaderTime>) -> Result<Outcome, Error> {
+    async fn attempt_in_batch(&self, request: &Mutate, change: Option<ChangeAttempt>) -> Result<Outcome, Error> {
         if !self.may_batch(&request.operation) {
             return Err(MetadataError::Pending.into());
         }
-        let send_batch = async |batch| self.time_round_trip(self.resources.attempt_metadata_call(&batch)).await;
-        let is_congested = self.is_leader_congested();
-        let attempt = self.mutation_batches.attempt_mutation(request.clone(), deadline, is_congested, send_batch);
+        let get_limits = || {
+            let round_trips = self.round_trips.lock();
+            BatchLimits {
+                is_congested: round_trips.is_congested(get_boot_time()),
+                max_mutation_count: round_trips.get_batch_limit(),
+            }
+        };
+        let send_batch = |items| Box::pin(self.send_mutation_batch(items));
+        let attempt = self.mutation_batches.attempt_mutation(request.clone(), change, get_limits, send_batch);
+        self.observe_result(self.run_until_ended(attempt).await?)
+    }
+
+    /// Returns the result of each of `items`. That of a withdrawn change, which it does not send, is `Interrupted`.
+    async fn send_mutation_batch(&self, items: Vec<BatchItem>) -> Vec<Result<Outcome, Error>> {
+        let mut batch = MutateBatch(Vec::with_capacity(items.len()));
+        let admissions = Vec::from_iter(items.into_iter().map(|(request, change)| {
+            let deadline = change.map(|change| self.start_deadline(&change)).transpose()?;
+            batch.0.push((request, deadline));
+            Ok::<_, Error>(())
+        }));
+        let mut results = self.time_round_trip(self.resources.attempt_metadata_call(&batch)).await.map(Vec::into_iter);
+        let mut take_result = |()| match &mut results {
+            Ok(results) => Ok(results.next().unwrap_or(Err(MetadataError::Pending))?),
+            Err(error) => Err(error.clone()),
+        };
+        admissions.into_iter().map(|admission| admission.and_then(&mut take_result)).collect()
+    }
+
+    /// Returns the deadline of a change that is sent now, or `Interrupted` if its call is withdrawn.
+    fn start_deadline(&self, change: &ChangeAttempt) -> Result<LeaderTime, Error> {
+        let now = get_boot_time();
+        let deadline = now + self.round_trips.lock().get_proposal_timeout(now).max(change.min_timeout);
+        change.token.as_ref().map_or(Ok(()), |token| token.begin_request(deadline))?;
+        Ok(self.leader_clock.lock().convert_time(deadline))
+    }
+
+    async fn attempt_separately(&self, message: &mut MutateBefore, change: ChangeAttempt) -> Result<Outcome, Error> {
+        let empty_batch = MutateBatch(Vec::new());
+        let probe = self.time_round_trip(self.resources.attempt_metadata_call(&empty_batch));
+        let attempt = async {
+            let _permit =
+                run_until_withdrawn(self.change_window.acquire_space(&message.request.operation, probe)).await?;
+            message.deadline = self.start_deadline(&change)?;
+            self.resources.attempt_metadata_call(message).await
+        };
         self.observe_result(self.run_until_ended(attempt).await?)
     }
 
     /// Sends `message` with a new deadline each time, until it has a result or the current call is withdrawn.
     async fn send_change(&self, message: &mut MutateBefore) -> Result<Outcome, Error> {
-        let mut timeout = (self.round_trips.lock().estimate_round_trip(get_boot_time()) * PROPOSAL_ROUND_TRIP_COUNT)
-            .clamp(INITIAL_PROPOSAL_TIMEOUT, MAX_INITIAL_PROPOSAL_TIMEOUT);
-        let mut is_separate = !self.may_batch(&message.request.operation);
+        let (mut min_timeout, mut is_separate) = (PROPOSAL_TIMEOUT, !self.may_batch(&message.request.operation));
         let (mut directory_id, mut directory_turn) = (find_changed_directory(&message.request.operation), None);
-        while let deadline = get_boot_time() + timeout
-            && begin_request(deadline).is_ok()
-        {
-            message.deadline = self.leader_clock.lock().convert_time(deadline);
+        loop {
+            let change = ChangeAttempt { token: find_current_token(), min_timeout };
+            let term = self.leader_clock.lock().leader_time.term;
             let result = match is_separate {
-                true => self.observe_result(self.run_until_ended(self.resources.attempt_metadata_call(message)).await?),
-                false => self.attempt_in_batch(&message.request, Some(message.deadline)).await,
+                true => Box::pin(self.attempt_separately(message, change)).await,
+                false => self.attempt_in_batch(&message.request, Some(change)).await,
             };
             match result {
+                Err(Error::Interrupted) => break,
                 Err(Error::Metadata(MetadataError::Pending)) => match directory_id.take().filter(|_| !is_separate) {
                     Some(directory_id) => {
                         directory_turn = Box::pin(self.take_directory_turn(directory_id)).await;
@@ -167,8 +209,9 @@ impl Session {
                     }
                 },
                 Err(Error::Metadata(MetadataError::Expired(leader_time))) => {
-                    if leader_time.term == message.deadline.term {
-                        timeout = timeout.saturating_mul(2);
+                    if leader_time.term == term {
+                        min_timeout = min_timeout.saturating_mul(2);
+                        self.round_trips.lock().record_expired_change();
                     }
                     *self.leader_clock.lock() = LeaderClock::new(leader_time);
                 }

@@ -1,9 +1,11 @@
 //! `ServiceClient`.
 
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
+use std::time::Duration;
 
 use epochfs_protocol::{LeaderResponse, NotLeader, Role};
-use epochfs_transport::{Router, ServiceClient, TransportError};
+use epochfs_transport::{Request, Responder, Router, ServiceClient, TransportError};
+use tokio::sync::mpsc;
 
 use crate::fixture::*;
 
@@ -142,4 +144,41 @@ async fn operator_learns_that_the_reply_of_the_leader_is_too_large() {
     let client = ServiceClient::new(cluster.create_endpoint(Role::Administrator), addresses);
     let result = tokio::time::timeout(10 * TIMEOUT, client.call_leader(&GetLeaderName, TIMEOUT)).await.unwrap();
     assert!(matches!(result, Err(TransportError::OversizedReply(_))), "the result is {result:?}");
+}
+
+const SHORT_TIMEOUT: Duration = Duration::from_millis(20);
+
+/// Starts a leader that passes the responder of each request to the receiver.
+async fn start_slow_leader(cluster: &Cluster) -> (Server, mpsc::UnboundedReceiver<Responder<GetLeaderName>>) {
+    let ((sender, responders), mut router) = (mpsc::unbounded_channel(), Router::default());
+    router.add_synchronous_handler(move |_: Request<GetLeaderName>, responder| drop(sender.send(responder)));
+    (start_server(&cluster.create_endpoint(Role::Server), "127.0.0.1:0", router).await, responders)
+}
+
+#[tokio::test]
+async fn slow_leader_gets_one_request_and_its_late_reply_is_used() {
+    let cluster = Cluster::new(1);
+    let (leader, mut responders) = start_slow_leader(&cluster).await;
+    let client = ServiceClient::new(cluster.create_endpoint(Role::Client), vec![leader.address.clone()]);
+    let reply_late = async {
+        let responder = responders.recv().await.unwrap();
+        tokio::time::sleep(20 * SHORT_TIMEOUT).await;
+        responder.send(&Ok("late".into()));
+    };
+    let call = tokio::time::timeout(TIMEOUT, client.call_leader(&GetLeaderName, SHORT_TIMEOUT));
+    assert_eq!(tokio::join!(call, reply_late).0.unwrap().unwrap(), "late");
+    assert!(responders.is_empty());
+}
+
+#[tokio::test]
+async fn unanswered_attempt_does_not_hide_a_new_leader() {
+    let cluster = Cluster::new(1);
+    let (old_leader, mut responders) = start_slow_leader(&cluster).await;
+    let new_leader = start_member(&cluster, || Ok("new".into())).await;
+    let addresses = vec![old_leader.address.clone(), new_leader.address.clone()];
+    let client = ServiceClient::new(cluster.create_endpoint(Role::Client), addresses);
+    let call = tokio::time::timeout(TIMEOUT, client.call_leader(&GetLeaderName, SHORT_TIMEOUT));
+    assert_eq!(call.await.unwrap().unwrap(), "new");
+    responders.try_recv().ok();
+    assert!(responders.is_empty());
 }
