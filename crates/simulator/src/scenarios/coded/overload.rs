@@ -15,8 +15,8 @@ use crate::settings::Settings;
 
 const STRIPE_COUNT: u64 = 6;
 const MAX_DISK_DELAY: Duration = Duration::from_millis(400);
-/// Longer than the timeouts of a heartbeat and of the leader's probe, and shorter than that of a ping.
-const INPUT_DELAY: Duration = Duration::from_millis(900);
+/// Both exceed the timeouts of a heartbeat and of the leader's probe. The second also exceeds the server's silence timeout.
+const INPUT_DELAYS: [Duration; 2] = [Duration::from_millis(900), Duration::from_millis(1900)];
 const CONGESTION_TIME: Duration = Duration::from_secs(15);
 const LARGE_STRIPE_BYTES: usize = 4 << 20;
 const LARGE_STRIPE_COUNT: usize = 28;
@@ -61,7 +61,7 @@ pub async fn server_with_a_congested_input(injector: Arc<Injector>) {
     let (cluster, [server]) = (&injector.cluster, injector.cluster.draw_servers());
     sleep(REACTION_TIME).await;
     let expected_epoch = cluster.fetch_map().await.epoch;
-    cluster.world.network.set_input_delay(&server.machine.name, INPUT_DELAY);
+    cluster.world.network.set_input_delay(&server.machine.name, cluster.world.draw_option(INPUT_DELAYS));
     sleep(CONGESTION_TIME).await;
     cluster.world.network.set_input_delay(&server.machine.name, Duration::ZERO);
     assert_eq!(cluster.fetch_map().await.epoch, expected_epoch, "false verdict on {}", server.machine.name);
