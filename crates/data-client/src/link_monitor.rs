@@ -43,7 +43,7 @@ const LATE_LINK_COUNT: usize = 3;
 /// The congestion delay is this multiple of the lateness that those links have reached, up to a limit.
 const CONGESTION_FACTOR: u32 = 4;
 const MAX_CONGESTION_DELAY: Duration = Duration::from_secs(10);
-/// Further time for the direct probe of a server whose link is saturated, and loses packets of new connections.
+/// Further time for the direct probe while the server's link or several others are saturated, and lose packets.
 const SATURATED_PROBE_TIME: Duration = Duration::from_secs(8);
 /// Upper limit of the relays that one check tries.
 const MAX_RELAY_CANDIDATE_COUNT: usize = 3;
@@ -170,9 +170,6 @@ impl LinkMonitor {
             Path::Direct
         };
         let probe_by_relay = async {
-            if current_relay_id.is_none() && self.routing.is_saturated(server_id) {
-                sleep(SATURATED_PROBE_TIME).await;
-            }
             sleep(PROBE_INTERVAL).await;
             let extension = channel.get_timeout_extension();
             sleep(extension).await;
@@ -181,6 +178,10 @@ impl LinkMonitor {
             sleep(self.get_congestion_delay()).await;
             // The connection may have been accepted only after the start of the relays' probes.
             sleep(channel.get_timeout_extension().saturating_sub(extension)).await;
+            if current_relay_id.is_none() && (self.routing.is_saturated(server_id) || self.routing.is_pool_saturated())
+            {
+                sleep(SATURATED_PROBE_TIME).await;
+            }
             relay.map_or(Path::None, |(relay_id, _)| Path::Relay(relay_id))
         };
         tokio::select! {

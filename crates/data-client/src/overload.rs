@@ -21,6 +21,8 @@ const OUTLIER_FACTOR: u32 = 4;
 const BUSY_SERVER_DIVISOR: usize = 3;
 /// Time for which the pool's wait is reused. Each late request needs it.
 const POOL_WAIT_LIFETIME: Duration = Duration::from_millis(100);
+/// Without waits for other servers to compare, a server that works gets this time.
+const FIRST_REPLY_TIMEOUT: Duration = Duration::from_secs(2);
 /// A reported queue that has made no progress for this time may belong to a hung disk.
 const QUEUE_STALL_TIMEOUT: Duration = Duration::from_secs(8);
 
@@ -46,8 +48,19 @@ impl ChannelMonitor {
     pub fn is_explained_by_load(&self, (server_id, kind): (ServerId, ChannelKind), wait: Duration) -> bool {
         match self.get_pool_wait(kind) {
             Some(pool_wait) => wait < OUTLIER_FACTOR * pool_wait,
-            None => self.routing.is_saturated(server_id),
+            None => {
+                self.routing.is_saturated(server_id)
+                    || (wait < FIRST_REPLY_TIMEOUT && self.is_serving_requests((server_id, kind)))
+            }
         }
+    }
+
+    /// Returns whether the server sends a reply or advances its queue, or all handshakes are slow.
+    fn is_serving_requests(&self, (server_id, kind): (ServerId, ChannelKind)) -> bool {
+        let Some(channel) = self.routing.find_channel(server_id, kind.get_channels().start) else { return false };
+        channel.is_receiving_payload()
+            || channel.find_queue_report().is_some_and(|report| report.is_advancing)
+            || (self.routing.has_handshake(server_id) && self.routing.are_handshakes_slow())
     }
 
     /// Returns whether the client may send about `cost_bytes` elsewhere, because `server_id` is late with a request.

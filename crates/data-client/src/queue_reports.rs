@@ -44,6 +44,11 @@ impl Routing {
         self.iter_channels(server_id).any(|channel| channel.is_peer_saturated())
     }
 
+    /// Returns whether so many links are saturated that the link of a silent server probably is too.
+    pub fn is_pool_saturated(&self) -> bool {
+        self.get_map().servers.keys().filter(|server_id| self.is_saturated(**server_id)).nth(PARITY_COUNT).is_some()
+    }
+
     fn iter_channels(&self, server_id: ServerId) -> impl Iterator<Item = Channel> {
         (0..CHANNEL_COUNT as u8).rev().filter_map(move |channel_index| self.find_channel(server_id, channel_index))
     }

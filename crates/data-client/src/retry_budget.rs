@@ -29,9 +29,9 @@ impl RetryBudget {
         self.available_bytes
     }
 
-    /// Takes `byte_count` bytes, or all of a full budget if that is less. Returns whether it had them.
+    /// Takes `byte_count` bytes, and returns whether it had them.
     pub fn try_spend(&mut self, byte_count: u64, now: Instant) -> bool {
-        let remaining_bytes = self.get_available_bytes(now).checked_sub(byte_count.min(MAX_BYTES));
+        let remaining_bytes = self.get_available_bytes(now).checked_sub(byte_count);
         remaining_bytes.inspect(|remaining_bytes| self.available_bytes = *remaining_bytes).is_some()
     }
 }
@@ -46,7 +46,7 @@ mod tests {
     fn budget_is_refilled_by_answers_and_by_time() {
         let start_time = Instant::now();
         let mut budget = RetryBudget::new(start_time);
-        assert_eq!([(); 2].map(|()| budget.try_spend(u64::MAX, start_time)), [true, false]);
+        assert_eq!([(); 2].map(|()| budget.try_spend(MAX_BYTES, start_time)), [true, false]);
         budget.record_answer(64_000);
         assert_eq!([1001, 1000].map(|byte_count| budget.try_spend(byte_count, start_time)), [false, true]);
         assert_eq!(budget.get_available_bytes(start_time + Duration::from_secs(2)), 64 << 10);

@@ -36,8 +36,8 @@ use crate::{Payload, TransportError, handshake, handshake_queue, tunnel};
 const MAX_HANDSHAKE_RETRY_COUNT: u32 = 8;
 const MIN_HANDSHAKE_BACKOFF: Duration = Duration::from_millis(500);
 const MAX_HANDSHAKE_BACKOFF: Duration = Duration::from_secs(4);
-/// A server's link counts as saturated for this time after its report.
-const SATURATION_MEMORY: Duration = Duration::from_secs(10);
+/// A server's link counts as saturated for this time after its report. It exceeds the timeout of a silent connection.
+const SATURATION_MEMORY: Duration = Duration::from_secs(20);
 
 /// One reply to a call.
 #[derive(Debug)]
@@ -74,8 +74,6 @@ struct CallTable {
     first_report_deadline: Option<Instant>,
     /// See [`Channel::get_progress_time`].
     progress_time: Option<Instant>,
-    /// The time of the last report of a saturated link.
-    saturation_time: Option<Instant>,
     error: Option<TransportError>,
 }
 
@@ -86,9 +84,6 @@ impl CallTable {
     }
 
     fn record_report(&mut self, body: &ReportBody, sent_request_count: u64, now: Instant) {
-        if body.is_saturated {
-            self.saturation_time = Some(now);
-        }
         if let Some(report) = body.accept(sent_request_count, now) {
             (self.queue_report, self.report_interval) = (Some(report), body.interval.min(KEEPALIVE_INTERVAL));
             if report.is_advancing {
@@ -104,10 +99,14 @@ struct ConnectionState {
     table: Mutex<CallTable>,
     outbox: Outbox,
     credit: Mutex<SendCredit>,
+    /// That of its channel.
+    saturation_time: Arc<Mutex<Option<Instant>>>,
     first_call_started: Notify,
     /// The same signal, for `monitor_path`.
     path_needed: Notify,
     is_handshaking: AtomicBool,
+    /// Whether the payload of a reply has begun to arrive.
+    is_receiving_payload: AtomicBool,
     /// The result of the handshake.
     version: SetOnce<FeatureVersion>,
     socket: OnceLock<WeakSocket>,
@@ -217,9 +216,9 @@ impl ConnectionState {
             reader.wait_for_frame().await?;
             let header = reader.read_header().await?;
             let body = reader.read_body(&header).await?;
-            reader.activity.start_transfer();
+            self.is_receiving_payload.store(header.get_payload_length() > 0, Relaxed);
             let payload = reader.read_payload(&header).await?.into_bytes();
-            reader.activity.end_transfer();
+            self.is_receiving_payload.store(false, Relaxed);
             match header.kind {
                 FrameKind::Request
                 | FrameKind::HighPriorityRequest
@@ -235,6 +234,9 @@ impl ConnectionState {
                     if let Ok(body) = decode_body::<ReportBody>(&body, version)
                         && is_safeguard_enabled(Safeguard::QueueReport)
                     {
+                        if body.is_saturated {
+                            *self.saturation_time.lock() = Some(Instant::now());
+                        }
                         let sent_request_count = self.outbox.count_sent_frames();
                         self.table.lock().record_report(&body, sent_request_count, Instant::now());
                     }
@@ -273,9 +275,9 @@ impl ConnectionState {
             probed_socket.inspect(|socket| socket.access_stream(|stream| stream.set_frequent_probes(true)));
             tokio::time::sleep(CHECK_INTERVAL).await;
             probed_socket.inspect(|socket| socket.access_stream(|stream| stream.set_frequent_probes(false)));
-            let is_advancing =
-                |activity: &Activity, count| activity.is_transferring() && activity.get_byte_count() > count;
-            if is_advancing(input, byte_count) || is_advancing(output, output_byte_count) {
+            if (self.is_receiving_payload.load(Relaxed) && input.get_byte_count() > byte_count)
+                || (output.is_transferring() && output.get_byte_count() > output_byte_count)
+            {
                 self.table.lock().progress_time = Some(Instant::now());
             }
             silent_check_count = if input.get_byte_count() == byte_count { silent_check_count + 1 } else { 0 };
@@ -359,6 +361,8 @@ struct ChannelState {
     address: Arc<str>,
     settings: Arc<Settings>,
     connection: Mutex<Option<Arc<Connection>>>,
+    /// The time of the last report of a saturated link. It outlasts the connection, which that link may have ended.
+    saturation_time: Arc<Mutex<Option<Instant>>>,
 }
 
 /// A connection to one address. The first call opens it, and the first call after a failure opens it again.
@@ -367,7 +371,12 @@ pub struct Channel(Arc<ChannelState>);
 
 impl Channel {
     pub(crate) fn new(address: &str, settings: Arc<Settings>) -> Self {
-        Self(Arc::new(ChannelState { address: address.into(), settings, connection: Mutex::new(None) }))
+        Self(Arc::new(ChannelState {
+            address: address.into(),
+            settings,
+            connection: Mutex::new(None),
+            saturation_time: Arc::default(),
+        }))
     }
 
     /// Returns the peer's address.
@@ -418,7 +427,7 @@ impl Channel {
     pub(crate) fn open_connection(&self) {
         let mut current_connection = self.0.connection.lock();
         if current_connection.as_ref().is_none_or(|connection| connection.state.table.lock().error.is_some()) {
-            *current_connection = Some(self.start_connection(Arc::default()));
+            *current_connection = Some(self.start_connection(self.create_connection_state()));
         }
     }
 
@@ -469,11 +478,14 @@ impl Channel {
         self.0.connection.lock().as_ref()?.state.table.lock().progress_time
     }
 
-    /// Returns whether the server has recently reported on the current connection that payloads wait for its link.
+    /// Returns whether the payload of a reply has begun to arrive on the current connection.
+    pub fn is_receiving_payload(&self) -> bool {
+        self.0.connection.lock().as_ref().is_some_and(|connection| connection.state.is_receiving_payload.load(Relaxed))
+    }
+
+    /// Returns whether the server has recently reported on this channel that payloads wait for its link.
     pub fn is_peer_saturated(&self) -> bool {
-        let time =
-            self.0.connection.lock().as_ref().and_then(|connection| connection.state.table.lock().saturation_time);
-        time.is_some_and(|time| time.elapsed() < SATURATION_MEMORY)
+        self.0.saturation_time.lock().is_some_and(|time| time.elapsed() < SATURATION_MEMORY)
     }
 
     fn queue_request(&self, mut frame: Frame, request: &impl Method) -> (Arc<Connection>, u64) {
@@ -484,11 +496,15 @@ impl Channel {
                 Err(returned_frame) => frame = *returned_frame,
             }
         }
-        let state = Arc::new(ConnectionState::default());
+        let state = self.create_connection_state();
         let Ok(call_id) = state.add_call(frame, request) else {
             unreachable!("a connection cannot fail before it is started")
         };
         (current_connection.insert(self.start_connection(state)).clone(), call_id)
+    }
+
+    fn create_connection_state(&self) -> Arc<ConnectionState> {
+        Arc::new(ConnectionState { saturation_time: self.0.saturation_time.clone(), ..ConnectionState::default() })
     }
 
     fn start_connection(&self, state: Arc<ConnectionState>) -> Arc<Connection> {

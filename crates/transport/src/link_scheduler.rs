@@ -25,15 +25,14 @@ pub(crate) const GRANT_LIFETIME: Duration = Duration::from_secs(2);
 const TURN_BYTES: u64 = 128 << 10;
 /// A sender that has not begun after this time is short of processor time, and its share of the link is unused.
 const START_TIMEOUT: Duration = Duration::from_millis(50);
-/// The same for a transfer that is in the network. It exceeds `WATERMARK_TIMEOUT` and TCP's shortest retransmission timeout.
+/// The same for a transfer that is in the network, while the link is underused. On a full link, each loss would
+/// otherwise admit another transfer. It exceeds `WATERMARK_TIMEOUT` and TCP's shortest retransmission timeout.
 const SILENCE_TIMEOUT: Duration = Duration::from_millis(500);
 /// After this silence a grant counts toward no limit. On a link that delivers nothing else, the second timeout applies.
 const EXPIRY_TIMEOUT: Duration = Duration::from_secs(4);
 const IDLE_EXPIRY_TIMEOUT: Duration = Duration::from_secs(1);
 /// The same for a payload that its receiver does not read, which is then not on the link.
 const HOLD_TIMEOUT: Duration = Duration::from_millis(250);
-/// This many connections may have a grant, whatever the length of their payloads, if few of them advance.
-const MIN_COMMITTED_FLOW_COUNT: u64 = 8;
 /// A transfer that takes this long, while others wait, shows that the link is saturated.
 const MIN_SATURATED_TRANSFER_TIME: Duration = Duration::from_millis(100);
 
@@ -73,7 +72,8 @@ struct Flow {
     /// Bytes that the sender may send without asking.
     credit_bytes: u64,
     stage: Stage,
-    has_started: bool,
+    /// The time at which the current payload began to arrive.
+    first_byte_time: Option<Instant>,
     start_time: Instant,
     progress_time: Instant,
     /// Its key in the queue. It remains while the flow is asked to repeat its demand.
@@ -184,7 +184,7 @@ impl LinkScheduler {
             granted_bytes: 0,
             credit_bytes: 0,
             stage: Stage::Active,
-            has_started: false,
+            first_byte_time: None,
             start_time: now,
             progress_time: now,
             position: None,
@@ -239,7 +239,7 @@ impl LinkScheduler {
             }
             flow.credit_bytes = flow.credit_bytes.saturating_sub(length.saturating_sub(flow.granted_bytes));
             flow.granted_bytes = flow.granted_bytes.max(length);
-            (flow.stage, flow.has_started, flow.progress_time) = (Stage::Active, true, now);
+            (flow.stage, flow.first_byte_time, flow.progress_time) = (Stage::Active, Some(now), now);
             flow.position.take()
         });
         position.and_then(|position| self.queue.remove(&position));
@@ -251,13 +251,16 @@ impl LinkScheduler {
         let has_backlog = !self.queue.is_empty();
         self.window.record_delivery(delivered_bytes, has_backlog, now);
         let is_link_idle = self.delivery_time.is_none_or(|time| now - time >= SILENCE_TIMEOUT);
+        let is_link_underused = is_link_idle || self.window.is_underused();
+        let mut transfer = None;
         let (is_slow, was_never_used) = self.update_flow(flow_id, now, |flow| {
             if bottleneck == Bottleneck::Receiver {
-                flow.start_time = now;
+                (flow.start_time, flow.first_byte_time) = (now, flow.first_byte_time.and(Some(now)));
             }
             if delivered_bytes > 0 {
                 flow.granted_bytes = flow.granted_bytes.saturating_sub(delivered_bytes);
-                (flow.stage, flow.has_started, flow.progress_time) = (Stage::Active, true, now);
+                (flow.stage, flow.progress_time) = (Stage::Active, now);
+                transfer = Some((now - *flow.first_byte_time.get_or_insert(now), flow.granted_bytes == 0));
                 return (now - flow.start_time >= MIN_SATURATED_TRANSFER_TIME, false);
             }
             let (old_stage, silence_time) = (flow.stage, now - flow.progress_time);
@@ -266,17 +269,25 @@ impl LinkScheduler {
                 (_, true) => IDLE_EXPIRY_TIMEOUT,
                 (_, false) => EXPIRY_TIMEOUT,
             };
+            let is_silent = match bottleneck {
+                Bottleneck::Sender => silence_time >= START_TIMEOUT,
+                _ => is_link_underused && silence_time >= SILENCE_TIMEOUT,
+            };
             if silence_time >= expiry_timeout {
                 flow.stage = Stage::Expired;
-            } else if silence_time >= if bottleneck == Bottleneck::Sender { START_TIMEOUT } else { SILENCE_TIMEOUT } {
+            } else if is_silent {
                 flow.stage = flow.stage.max(Stage::Silent);
             }
             (
                 false,
-                flow.granted_bytes > 0 && !flow.has_started && old_stage < flow.stage && flow.stage == Stage::Expired,
+                flow.granted_bytes > 0
+                    && flow.first_byte_time.is_none()
+                    && old_stage < flow.stage
+                    && flow.stage == Stage::Expired,
             )
         });
-        if delivered_bytes > 0 {
+        if let Some((duration, is_finished)) = transfer {
+            self.window.record_transfer(duration, is_finished);
             self.delivery_time = Some(now);
         }
         if is_slow && has_backlog {
@@ -323,7 +334,7 @@ impl LinkScheduler {
             let own_load = Load::from_flow(&self.flows[flow_id]);
             let fits_window = load.active_count - own_load.active_count < self.window.get_min_flow_count()
                 || load.active_bytes + demand.first_bytes <= window_bytes;
-            let fits_limit = load.committed_count - own_load.committed_count < MIN_COMMITTED_FLOW_COUNT
+            let fits_limit = load.committed_count - own_load.committed_count < self.window.get_min_committed_count()
                 || load.committed_bytes + demand.first_bytes <= limit_bytes;
             if !fits_window || !fits_limit {
                 return;
@@ -334,8 +345,8 @@ impl LinkScheduler {
             let granted_bytes = demand.total_bytes.min(TURN_BYTES.max(spare_bytes)).max(demand.first_bytes);
             self.update_flow(flow_id, now, |flow| {
                 if flow.granted_bytes == 0 {
-                    (flow.stage, flow.has_started, flow.start_time, flow.progress_time) =
-                        (Stage::Active, false, now, now);
+                    (flow.stage, flow.first_byte_time, flow.start_time, flow.progress_time) =
+                        (Stage::Active, None, now, now);
                 }
                 flow.granted_bytes += granted_bytes;
                 (flow.position, flow.answer_bytes) = (None, Some(granted_bytes));

@@ -10,10 +10,15 @@ const RATE_TIME_CONSTANT: Duration = Duration::from_millis(250);
 const PEAK_TIME_CONSTANT: Duration = Duration::from_secs(10);
 const BACKLOGGED_PEAK_TIME_CONSTANT: Duration = Duration::from_secs(1);
 /// Short payloads spend most of their time in the round trip of their grant, so two of them cannot fill a link.
+/// While transfers are slow, half of this suffices.
 const MIN_WINDOW_BYTES: f64 = (512 << 10) as f64;
+/// Transfers that take this long on average, from their first byte, keep the link busy without further ones.
+const SLOW_TRANSFER_TIME: Duration = Duration::from_millis(150);
+/// Each transfer has one part in this many of that average.
+const TRANSFER_WEIGHT_DIVISOR: u32 = 8;
 /// One connection fills the round trip of the other's grant. Four cause eight times the retransmission timeouts.
 const MIN_FLOW_COUNT: f64 = 2.0;
-/// Late senders and advance credit may hold this multiple of the window: 2 s of the link.
+/// While transfers are fast, late senders and advance credit may hold this multiple of the window: 2 s of the link.
 const OVERCOMMIT_FACTOR: f64 = 8.0;
 /// Under a backlog, one round in [`PROBE_PERIOD`] has twice the window, which stays if the rate rises by [`MIN_PROBE_GAIN`].
 /// Senders that are slower than the link would otherwise keep the rate, and so the window, low.
@@ -40,11 +45,19 @@ pub(crate) struct LinkWindow {
     /// The factor that successful probes have added.
     gain: f64,
     rounds: Option<Rounds>,
+    mean_transfer_time: Duration,
 }
 
 impl LinkWindow {
     pub fn new(now: Instant) -> Self {
-        Self { update_time: now, recent_bytes: 0.0, peak_bytes: 0.0, gain: 1.0, rounds: None }
+        Self {
+            update_time: now,
+            recent_bytes: 0.0,
+            peak_bytes: 0.0,
+            gain: 1.0,
+            rounds: None,
+            mean_transfer_time: Duration::ZERO,
+        }
     }
 
     /// Adds `delivered_bytes`. `has_backlog` is whether payloads have waited since the last call.
@@ -56,10 +69,25 @@ impl LinkWindow {
         self.recent_bytes = self.recent_bytes * compute_decay(RATE_TIME_CONSTANT) + delivered_bytes as f64;
         self.peak_bytes = self.recent_bytes.max(self.peak_bytes * peak_decay);
         self.gain = (self.gain * compute_decay(GAIN_TIME_CONSTANT)).max(1.0);
+        self.mean_transfer_time = self.mean_transfer_time.mul_f64(compute_decay(PEAK_TIME_CONSTANT));
         match has_backlog {
             true => self.advance_round(delivered_bytes, now),
             false => self.rounds = None,
         }
+    }
+
+    /// Records a transfer that has taken `duration` so far.
+    pub fn record_transfer(&mut self, duration: Duration, is_finished: bool) {
+        if is_finished || duration > self.mean_transfer_time {
+            // One stalled connection must not outweigh many fast ones.
+            let duration = duration.min(4 * SLOW_TRANSFER_TIME);
+            self.mean_transfer_time =
+                (self.mean_transfer_time * (TRANSFER_WEIGHT_DIVISOR - 1) + duration) / TRANSFER_WEIGHT_DIVISOR;
+        }
+    }
+
+    fn has_slow_transfers(&self) -> bool {
+        self.mean_transfer_time >= SLOW_TRANSFER_TIME
     }
 
     fn advance_round(&mut self, delivered_bytes: u64, now: Instant) {
@@ -67,7 +95,7 @@ impl LinkWindow {
             start_time: now,
             delivered_bytes: 0,
             best_rate: 0.0,
-            remaining_count: 1,
+            remaining_count: 2,
         });
         rounds.delivered_bytes += delivered_bytes;
         let duration = now.saturating_duration_since(rounds.start_time);
@@ -90,7 +118,13 @@ impl LinkWindow {
 
     /// Returns the limit on the bytes of the transfers that advance.
     pub fn get_window_bytes(&self) -> u64 {
-        (self.get_factor() * self.peak_bytes.max(MIN_WINDOW_BYTES)) as u64
+        let min_bytes = if self.has_slow_transfers() { MIN_WINDOW_BYTES / 2.0 } else { MIN_WINDOW_BYTES };
+        (self.get_factor() * self.peak_bytes.max(min_bytes)) as u64
+    }
+
+    /// Returns whether the link delivers far less than it recently has.
+    pub fn is_underused(&self) -> bool {
+        self.recent_bytes <= self.peak_bytes / 2.0
     }
 
     /// Returns the number of connections that may transfer a payload of any length.
@@ -100,7 +134,13 @@ impl LinkWindow {
 
     /// Returns the limit on all bytes that their senders may send, including those of late senders and advance credit.
     pub fn get_commitment_limit_bytes(&self) -> u64 {
-        (2 * self.get_window_bytes()).max((OVERCOMMIT_FACTOR * self.recent_bytes.max(MIN_WINDOW_BYTES)) as u64)
+        let factor = if self.has_slow_transfers() { 0.0 } else { OVERCOMMIT_FACTOR };
+        (2 * self.get_window_bytes()).max((factor * self.recent_bytes.max(MIN_WINDOW_BYTES)) as u64)
+    }
+
+    /// Returns the number of connections that may have a grant of any length, if few of them advance.
+    pub fn get_min_committed_count(&self) -> u64 {
+        self.get_min_flow_count() * if self.has_slow_transfers() { 2 } else { 4 }
     }
 }
 
