@@ -19,6 +19,11 @@ fn missing_queue_report_is_detected() {
 }
 
 #[test]
+fn missing_link_scheduling_is_detected() {
+    require_failure(Safeguard::LinkScheduling, "checkpoints_on_saturated_links", "congestion collapse");
+}
+
+#[test]
 fn heartbeats_that_wait_for_replies_are_detected() {
     require_failure(Safeguard::PipelinedHeartbeats, "server_with_a_congested_input", "false verdict");
 }

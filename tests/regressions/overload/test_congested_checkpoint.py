@@ -1,9 +1,8 @@
-"""A checkpoint that only fills the servers' links falls back to three copies, which fills them further.
+"""A checkpoint that only fills the servers' links stays coded. Three copies would fill them further.
 
 CONTROL=1 writes the same bytes over the same links, through one client.
 """
 
-import pytest
 from harness.checkpoints import count_replicated_bytes, start_checkpoint
 from harness.cluster import list_nodes, start_cluster
 from harness.environment import IS_CONTROL, MIB, log_message
@@ -24,8 +23,6 @@ def limit_links():
     apply_rules(f"table ip congestion {{ chain input {{ type filter hook input priority 0; {rules} }}; }}\n")
 
 
-@pytest.mark.slow
-@pytest.mark.xfail(reason="known issue", strict=False)
 def test_congested_checkpoint_stays_coded():
     run_program("ip", "link", "set", "lo", "mtu", 1500, "gso_max_segs", 1)
     start_cluster("--servers", 12, "--mounts", 0, "--groups", 16, "--capacity", "4GiB", "--stripe-size", "1MiB")

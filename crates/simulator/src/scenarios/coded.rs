@@ -3,6 +3,7 @@
 //! Most have one group on ten servers, so that the holders of an extent need not be members.
 
 pub(super) mod commits;
+pub(super) mod congestion;
 pub(super) mod conversions;
 pub(super) mod disks;
 pub(super) mod full_pools;

@@ -18,7 +18,7 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, Sleep, sleep, sleep_until};
 
-use super::link_queue::{CONGESTION_WINDOW_BYTES, LinkQueue, MAX_PACKET_BYTES, compute_retransmission_timeout};
+use super::link_queue::{CongestionState, LinkQueue, MAX_PACKET_BYTES, MIN_RETRANSMISSION_TIMEOUT};
 use super::{CrashTrigger, Process, World};
 
 const SOCKET_BUFFER_BYTES: usize = 256 << 10;
@@ -52,8 +52,7 @@ struct Socket {
     min_corrupted_bytes: Option<usize>,
     /// Nothing that is sent to the socket arrives earlier.
     stall_end_time: Option<Instant>,
-    /// The number of its packets in a row that a queue has dropped, and the time of the next attempt.
-    losses: Option<(u32, Instant)>,
+    congestion: CongestionState,
 }
 
 impl Socket {
@@ -107,25 +106,26 @@ impl Links {
     /// Returns the time at which it has left them, or as an error that at which the sender tries again.
     fn queue_packet(&mut self, socket: &mut Socket, peer: &Socket, length: usize) -> Result<Instant, Instant> {
         let now = Instant::now();
-        if let Some((_, retry_time)) = socket.losses.filter(|(_, retry_time)| *retry_time > now) {
+        if let Some(retry_time) = socket.congestion.retry_time.filter(|retry_time| *retry_time > now) {
             return Err(retry_time);
         }
-        if peer.iter_packets_in_transit().map(|packet| packet.data.len()).sum::<usize>() >= CONGESTION_WINDOW_BYTES {
+        let transit_bytes: usize = peer.iter_packets_in_transit().map(|packet| packet.data.len()).sum();
+        if transit_bytes + length > socket.congestion.window_bytes {
             let arrival_time = peer.iter_packets_in_transit().last().and_then(|packet| packet.arrival_time);
-            return Err(arrival_time.unwrap_or(now + compute_retransmission_timeout(0)));
+            return Err(arrival_time.unwrap_or(now + MIN_RETRANSMISSION_TIMEOUT));
         }
-        let (mut end_time, loss_count) = (now, socket.losses.take().map_or(0, |(count, _)| count));
+        let mut end_time = now;
         for (direction, machine) in [&socket.machine, &peer.machine].into_iter().enumerate() {
-            match self.queues.get_mut(machine).map(|queues| queues[direction].add_packet(length)) {
-                Some(Some(time)) => end_time = end_time.max(time),
-                Some(None) => {
-                    let retry_time = now + compute_retransmission_timeout(loss_count);
-                    socket.losses = Some((loss_count + 1, retry_time));
-                    return Err(retry_time);
-                }
-                None => {}
-            }
+            let Some(queues) = self.queues.get_mut(machine) else { continue };
+            let Some(time) = queues[direction].add_packet(length) else {
+                let arrival_time = peer.iter_packets_in_transit().next().and_then(|packet| packet.arrival_time);
+                return Err(socket.congestion.record_loss(arrival_time));
+            };
+            end_time = end_time.max(time);
         }
+        socket.congestion.record_delivery(length);
+        socket.congestion.acknowledgement_time =
+            self.queues.get(&socket.machine).map(|[_, input]| end_time + input.get_delay());
         Ok(end_time)
     }
 
@@ -394,8 +394,12 @@ impl Stream for SimulatedStream {
         let mut state = self.process.machine.world.network.0.lock();
         let (_, socket, peer) = state.get_sockets(self.connection_id, self.side);
         let transit_bytes: usize = peer.iter_packets_in_transit().map(|packet| packet.data.len()).sum();
-        let lost_bytes = socket.losses.map_or(0, |_| MAX_PACKET_BYTES);
-        SendQueue { unacknowledged_bytes: (transit_bytes + lost_bytes) as u64, unsent_bytes: 0 }
+        let lost_bytes = socket.congestion.retry_time.map_or(0, |_| MAX_PACKET_BYTES);
+        let awaits_acknowledgement = socket.congestion.acknowledgement_time > Some(Instant::now());
+        SendQueue {
+            unacknowledged_bytes: ((transit_bytes + lost_bytes) as u64).max(awaits_acknowledgement.into()),
+            unsent_bytes: 0,
+        }
     }
 }
 
