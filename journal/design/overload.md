@@ -6,7 +6,7 @@ A fixed timeout takes a queue for a failure, and each reaction to it adds load: 
 length, a queue therefore never drains. On 67 machines whose servers had links of 200 Mbit/s, release 0.4.0 had written 11% of a checkpoint after
 200 s, where plain TCP needed 39 s. It changed the map 2,488 times without any fault.
 
-This page is for whoever removes that cause. Only its first step is built.
+This page has the analysis and the plan. [Link grants](link-grants.md) describe what was built for reads and writes: steps 1 to 4 below.
 
 ## What is done
 
@@ -25,9 +25,6 @@ The cases are in `tests/regressions/overload`. They ran on a development build w
 | Bug | Load of the case | Result |
 |---|---|---|
 | [Metadata](../bugs/metadata-queue-stops-progress.md) | One mount; 16 requests, for which its connection needs 17 s | Unfinished after 45 s. With 150 clients, no file in 65 s, also with the fix of the renewals |
-| [Reads](../bugs/read-queue-collapses.md) | 3 servers; a queue of 84 s | Unfinished when the servers had read 1.1 times the bytes. So was the control run with a short queue, so repair this case first |
-| [Puts](../bugs/put-queue-collapses.md) | 12 servers; a queue of 140 s, but not one of 87 s | Three copies after two timeouts |
-| [Congestion](../bugs/congestion-replicates-writes.md) | 12 servers with 250 KB/s; 96 clients, but not 32 | Three copies. The links need 21 s |
 
 The cases end at the first sign of their bug, and none checks exclusions or epochs. A pass is necessary, but no proof. The case of congestion drops
 packets with a token bucket and has no queue; also test with `tbf` behind a bridge, because TCP learns of a drop in its own device's queue.
