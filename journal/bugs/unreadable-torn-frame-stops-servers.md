@@ -20,4 +20,4 @@ The position in the map service lags by a heartbeat, and is unavailable while th
 
 **Cost.** One buffered write of 12 bytes per frame and mirror, and one more open file. After a power loss the position can be outdated, so
 read errors in both copies of the last synced frames then pass as a torn write. More than 64 unreadable sectors are still refused, because
-they look like a failure of the whole disk.
+they look like a failure of the whole disk. `frame_with_more_than_64_unreadable_sectors_is_dropped` shows that as an expected failure.

@@ -158,6 +158,21 @@ fn unreadable_frame_that_a_power_loss_has_torn_is_dropped() {
 }
 
 #[test]
+#[should_panic(expected = "known issue")]
+fn frame_with_more_than_64_unreadable_sectors_is_dropped() {
+    run_simulation(0, async {
+        let disk = MemoryDisk::new("disk", 16 * MIB);
+        let options = StoreOptions { journal_bytes: Some(2 * MIB), ..StoreOptions::default() };
+        let store = open_store(std::slice::from_ref(&disk), &options).await.unwrap();
+        store.put_server_record(vec![1; 200 * KIB as usize]).await.unwrap();
+        let torn_disk = disk.copy_after_power_loss(0);
+        torn_disk.open_file("synced-position").unwrap().set_length(0).unwrap();
+        (0..101).for_each(|sector_index| torn_disk.make_unreadable("journal-0000000001", sector_index).unwrap());
+        assert!(open_disk(&torn_disk).await.is_ok(), "known issue: the store refuses a torn frame of 101 sectors");
+    });
+}
+
+#[test]
 fn journal_write_that_destroys_its_sectors_loses_no_earlier_commit() {
     run_simulation(0, async {
         let (disk, store) = create_store(16 * MIB).await;
