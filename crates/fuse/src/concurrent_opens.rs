@@ -137,3 +137,65 @@ impl ConcurrentOpens {
         threads.insert(thread_id, ThreadState { update_time: Instant::now(), waiting_open, found_file });
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use epochfs_client::metadata::Attributes;
+
+    use super::*;
+    use crate::path_prefetch::tests::DIRECTORY;
+
+    const THREAD_ID: u32 = 7;
+    const FILE: Attributes = Attributes {
+        inode_id: InodeId(3),
+        file_type: FileType::Regular,
+        link_count: 1,
+        has_writers: true,
+        ..DIRECTORY
+    };
+
+    fn build_call(path: &str) -> PathCall {
+        let mut call = PathCall::new(path);
+        call.system_call.arguments[2] = libc::O_CREAT as u64;
+        call
+    }
+
+    fn build_entry(name: &str) -> EntryName {
+        EntryName { parent_id: DIRECTORY.inode_id, name: name.into() }
+    }
+
+    #[test]
+    fn open_gets_only_the_last_reply_to_a_later_query_of_an_unchanged_name() {
+        let (opens, entry, start_time) = (ConcurrentOpens::default(), build_entry("file"), Instant::now());
+        let open = WaitingOpen::from_lookup(&build_call("job/file"), b"job", DIRECTORY.inode_id, start_time).unwrap();
+        let is_shared = |seconds, name_version, attributes: Option<Attributes>| {
+            let start = QueryStart { time: start_time + Duration::from_secs(seconds), name_version };
+            opens.record_reply(&entry, start, attributes.map(PromptAttributes::Current));
+            opens.find_reply(&open, &entry, 1).is_some()
+        };
+        assert!(!is_shared(0, 1, Some(FILE)));
+        assert!(!is_shared(1, 0, Some(FILE)));
+        assert!(is_shared(3, 1, Some(FILE)));
+        assert!(is_shared(2, 1, None));
+        assert!(!is_shared(4, 1, None));
+        assert!(!is_shared(5, 1, Some(Attributes { link_count: 2, ..FILE })));
+    }
+
+    #[test]
+    fn first_lookup_of_a_later_call_does_not_continue_an_open() {
+        let (call, start_time) = (build_call("job/file"), Instant::now());
+        let open = WaitingOpen::from_lookup(&call, b"job", DIRECTORY.inode_id, start_time).unwrap();
+        assert!(open.ends_with_lookup(&call, &build_entry("file")));
+        assert!(!open.ends_with_lookup(&call, &build_entry("job")));
+        assert!(!open.ends_with_lookup(&build_call("file"), &build_entry("file")));
+        assert!(WaitingOpen::from_lookup(&build_call("job/job"), b"job", DIRECTORY.inode_id, start_time).is_none());
+
+        let opens = ConcurrentOpens::default();
+        for has_earlier_lookup in [false, true] {
+            let open = WaitingOpen { has_earlier_lookup, ..open.clone() };
+            opens.record_lookup(THREAD_ID, call.system_call, Some(open), PromptAttributes::Current(FILE));
+            assert_eq!(opens.take_waiting_open(THREAD_ID).is_some(), has_earlier_lookup);
+            assert!(opens.take_found_file(THREAD_ID, FILE.inode_id).is_none());
+        }
+    }
+}

@@ -179,13 +179,13 @@ impl PathPrefetcher {
 }
 
 #[cfg(test)]
-mod tests {
+pub mod tests {
     use epochfs_client::metadata::{FileType, Timestamp};
 
     use super::*;
 
     const THREAD_ID: u32 = 7;
-    const DIRECTORY: Attributes = Attributes {
+    pub const DIRECTORY: Attributes = Attributes {
         inode_id: InodeId(2),
         file_type: FileType::Directory,
         mode: 0o755,

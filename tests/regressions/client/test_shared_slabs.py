@@ -23,6 +23,7 @@ from harness.cluster import (
     start_nodes,
     stop_nodes,
 )
+from harness.commands import create_quota_tree
 from harness.environment import KIB
 from harness.files import read_file
 from harness.metrics import count_metadata_requests, sum_metric
@@ -58,8 +59,8 @@ FAULTS = {
 }
 
 
-def open_on_mounts(worker, mount_indexes):
-    paths = [get_mount_path(index, "file") for index in mount_indexes]
+def open_on_mounts(worker, mount_indexes, name="file"):
+    paths = [get_mount_path(index, name) for index in mount_indexes]
     return [worker.evaluate_expression(f"os.open('{path}', os.O_WRONLY | os.O_CREAT)") for path in paths]
 
 
@@ -110,7 +111,8 @@ def test_failed_writer_delays_only_writes_into_its_claims(signal_number):
     assert read_file(get_mount_path(1, "file"))[100:105] == b"other"
 
 
-def test_write_that_waits_for_the_inode_lock_is_claimed_ahead():
+@pytest.mark.parametrize("is_first_write", [False, True])
+def test_write_that_waits_for_the_inode_lock_is_claimed_ahead(is_first_write):
     start_cluster("--servers", 3, "--mounts", 3, "--groups", 16, "--session-timeout", "600s")
     worker, first_holder_pid, second_holder_pid = Worker(), get_pid("mount-1"), get_pid("mount-2")
     _, *holder_descriptors = open_on_mounts(worker, [0, 1, 2])
@@ -121,7 +123,10 @@ def test_write_that_waits_for_the_inode_lock_is_claimed_ahead():
     descriptor = os.open(get_mount_path(0, "file"), os.O_WRONLY)
     threads, writes = [ThreadPoolExecutor(1) for _ in offsets], []
     for thread, offset in zip(threads, [1000, 3000, 9000], strict=True):
-        assert thread.submit(os.pwrite, descriptor, b"1", offset).result() == 1
+        if is_first_write and thread is threads[2]:
+            thread.submit(os.open, get_mount_path(0, "file"), os.O_WRONLY).result()
+        else:
+            assert thread.submit(os.pwrite, descriptor, b"1", offset).result() == 1
     # A command would close its copy of `descriptor`, which saves the writes and waits for the holders.
     signal_processes(signal.SIGSTOP, [first_holder_pid, second_holder_pid])
 
@@ -168,6 +173,18 @@ def test_saves_within_the_announced_size_need_no_commit_and_survive_an_eviction(
     # A delayed commit is announced too, every 5 s.
     assert count_metadata_requests("announce_changes") - initial_count < save_count / 2
     assert read_file(get_mount_path(1, "file")) == b"1" * save_count + b"end"
+
+
+def test_save_within_the_announced_size_counts_toward_a_quota():
+    start_cluster("--servers", 3, "--mounts", 2, "--groups", 16)
+    tree = create_quota_tree("tree", "--bytes", "1GiB")
+    worker = Worker()
+    first, second = open_on_mounts(worker, [0, 1], "tree/file")
+    assert worker.evaluate_expression(f"os.pwrite({second}, b'end', 1 << 24), os.fsync({second})", 120) == (3, None)
+    for index in range(1, 4):
+        save = f"os.pwrite({first}, bytes(1 << 20), {index} << 20), os.fsync({first})"
+        assert worker.evaluate_expression(save, 120) == (1 << 20, None)
+        assert get_json("quota", "show", tree)["used_bytes"] >= index << 20
 
 
 def get_kernel_size(descriptor):

@@ -150,6 +150,15 @@ mod tests {
     }
 
     #[test]
+    fn empty_buffer_ends_a_burst_only_without_other_writers() {
+        for has_other_writers in [false, true] {
+            let (mut buffer, chunks) = (WriteBuffer::default(), [Bytes::from(vec![1; MIN_BULK_BYTES as usize / 2])]);
+            (0..2).for_each(|_| buffer.record_write(0, &chunks, has_other_writers));
+            assert_eq!(buffer.is_bulk(), has_other_writers);
+        }
+    }
+
+    #[test]
     fn overlay_keeps_writes_that_start_or_finish_during_the_read() {
         let mut buffer = WriteBuffer::default();
         let write_index = begin_write(&mut buffer, &[(0, 2)], &["aa"]);

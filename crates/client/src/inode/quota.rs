@@ -100,8 +100,12 @@ impl Inode {
 
     /// Commits the writes so far, if the file is under a quota.
     pub async fn commit_credited_writes(self: &Arc<Self>) -> Result<(), Error> {
-        let has_quota = self.quota.0.lock().is_some_and(|(_, quota_id)| quota_id.is_some());
-        if has_quota { self.commit_returned_writes().await } else { Ok(()) }
+        if self.has_quota() { self.commit_returned_writes().await } else { Ok(()) }
+    }
+
+    /// Returns whether the file was under a quota at its last write. The inode's state must not be locked.
+    pub(super) fn has_quota(&self) -> bool {
+        self.quota.0.lock().is_some_and(|(_, quota_id)| quota_id.is_some())
     }
 
     /// It waits for no other client, and leaves the report of a lost write to the descriptors.

@@ -12,7 +12,7 @@ use super::{Inode, State};
 use crate::Error;
 use crate::session::run_to_completion;
 
-/// A commit that no sync has needed follows after this time, for the file's quota and its reserved space.
+/// A commit that no sync has needed follows after this time, for the file's reserved space.
 const DELAYED_COMMIT_TIME: Duration = Duration::from_secs(5);
 
 impl State {
@@ -91,7 +91,8 @@ impl Inode {
         let Some(commit) = commit.filter(|_| !self.state.lock().size.bounds.has_uncommitted_loss()) else {
             return Ok(());
         };
-        if may_delay && self.try_delay_commit(&commit, cursor) {
+        // A write counts toward its quota at its sync.
+        if may_delay && !self.has_quota() && self.try_delay_commit(&commit, cursor) {
             return Ok(());
         }
         self.session.send_mutation(Operation::Commit { inode_id: self.id, commit }).await?;

@@ -6,13 +6,15 @@ use std::collections::BTreeSet;
 
 use epochfs_protocol::metadata::{Contents, InodeId};
 use epochfs_runtime::{Safeguard, is_safeguard_enabled, record_coverage};
-use epochfs_types::{FeatureVersion, SessionId};
+use epochfs_types::FeatureVersion;
 
 use super::{Leader, RequestResult};
 use crate::state::EndOffset;
 
-/// Number of sessions with the highest claims that are asked first. The highest claim can still be unused.
+/// Number of sessions with the highest claims that are asked first.
 const FIRST_SESSION_COUNT: usize = 2;
+/// While the highest claims are still unused, each further step asks this many times as many sessions.
+const STEP_FACTOR: usize = 4;
 
 impl Leader {
     /// Like [`Self::query_all_claims`], but the time of the last write can be missing.
@@ -31,17 +33,28 @@ impl Leader {
         let other_end_offset = replies.iter().map(|reply| reply.other_end_offset).max().unwrap_or(0);
         let mut claims = Vec::from_iter(replies.into_iter().flat_map(|reply| reply.end_offsets));
         claims.sort_unstable_by(|first, second| second.cmp(first));
-        session_ids.extend(claims.iter().take(FIRST_SESSION_COUNT).map(|(_, session_id)| *session_id));
-
-        let first = self.query_claim_holders(inode_id, contents, session_ids.clone()).await?;
-        // A session that has committed its writes meanwhile reports none.
-        let size = first.writes.end_offset.max(get_committed_size()?);
-        let mut later_ids: BTreeSet<SessionId> = match other_end_offset > size {
-            true => self.list_claim_holders(inode_id),
-            false => claims.iter().filter(|(end_offset, _)| *end_offset > size).map(|(_, id)| *id).collect(),
-        };
-        later_ids.retain(|id| !session_ids.contains(id) && is_safeguard_enabled(Safeguard::LowerClaimQuery));
-        let later = self.query_claim_holders(inode_id, contents, later_ids).await?;
-        Ok(EndOffset { contents, writes: first.writes.merge(later.writes) })
+        let (mut end_offset, mut asked_ids) = (EndOffset { contents, writes: Default::default() }, BTreeSet::new());
+        let mut size = min_size;
+        for step_index in 0.. {
+            let bound = size.max(other_end_offset);
+            let candidates = claims.iter().take_while(|(offset, _)| *offset > bound).map(|(_, id)| *id);
+            let count = FIRST_SESSION_COUNT.saturating_mul(STEP_FACTOR.saturating_pow(step_index));
+            session_ids.extend(candidates.filter(|id| !asked_ids.contains(id)).take(count));
+            let asks_all = session_ids.is_empty() && other_end_offset > size;
+            if asks_all {
+                session_ids = &self.list_claim_holders(inode_id) - &asked_ids;
+            } else if session_ids.is_empty() {
+                break;
+            }
+            asked_ids.extend(&session_ids);
+            let report = self.query_claim_holders(inode_id, contents, std::mem::take(&mut session_ids)).await?;
+            end_offset.writes = end_offset.writes.merge(report.writes);
+            // A session that has committed its writes meanwhile reports none.
+            size = end_offset.writes.end_offset.max(get_committed_size()?);
+            if asks_all || !is_safeguard_enabled(Safeguard::LowerClaimQuery) {
+                break;
+            }
+        }
+        Ok(end_offset)
     }
 }
