@@ -44,6 +44,17 @@ to 750, so only the counts are reliable. The kernel has no `netem`, so no delay 
 With 10 mounts, the leader asks the writers directly, because they are fewer than the grantors. With 4 mounts and round-robin ranks, slabs, segments, interleaved
 records and a checkpoint of 1 MiB were all as fast as before, or faster.
 
+One run of `86121c3c`, on 60 servers and 1,200 mounts with round trips of 3 ms, also had the changes against overload:
+
+| Slabs | Plain TCP | Time | Coded | In `open` | `c66a8388`, on other machines |
+|---|---|---|---|---|---|
+| 2 ranks and 24 MiB per mount | 7.9 s | 8.1 s | | 6% | 1.8 times plain TCP |
+| 128 ranks and 16 MiB | About 5.3 s | 9.6 s | 89% | 31% | 5.8 times, 55% coded, 50% in `open` |
+
+In that run, about one mount in eight still opened the file one rank at a time. A mount reads no path while all but one of its FUSE threads are reading callers' memory,
+and my record of a call needed the path at the lookup of the directory. It now needs only the system call there. With two FUSE threads and 260 ranks, a mount sent 13, 84, 27 and 52 lookups
+before, and 5, 5, 6 and 7 after. That this was the cause on the cluster is inferred.
+
 ## Costs
 
 - The leader sends one request to each grantor for each query, as long as opens keep arriving. Mounts that open the file strictly one after another thus cost mounts times servers.

@@ -242,12 +242,7 @@ impl CallInspector {
         }
     }
 
-    /// Returns the call of `thread_id`, which must be waiting for a lookup, with a guess of its first path argument.
-    pub fn find_path_call(&self, thread_id: u32) -> Option<PathCall> {
-        self.read_path(thread_id, self.find_system_call(thread_id)?)
-    }
-
-    /// Like [`Self::find_path_call`], for a known `system_call`.
+    /// Returns `system_call` of `thread_id`, which must be waiting for a lookup, with a guess of its first path argument.
     pub fn read_path(&self, thread_id: u32, system_call: SystemCall) -> Option<PathCall> {
         let [first_argument, second_argument, ..] = system_call.arguments;
         let is_descriptor = first_argument as i32 == libc::AT_FDCWD || first_argument <= u16::MAX.into();

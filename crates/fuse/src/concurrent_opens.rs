@@ -7,7 +7,7 @@
 
 use std::time::{Duration, Instant};
 
-use epochfs_client::metadata::{EntryName, FileType, InodeId, PromptAttributes};
+use epochfs_client::metadata::{EntryName, FileType, InodeId, Name, PromptAttributes};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
@@ -20,33 +20,30 @@ const ENTRY_LIFETIME: Duration = Duration::from_secs(60);
 /// An `O_CREAT` open that has reached a directory.
 #[derive(Clone)]
 pub struct WaitingOpen {
-    pub call: PathCall,
+    pub system_call: SystemCall,
+    /// `None` if too many FUSE threads were reading callers' memory.
+    pub path: Option<Vec<u8>>,
     pub directory_id: InodeId,
+    /// The name that the call has looked up. Each call with that path looks it up too, which replaces this record.
+    pub directory_name: Option<Name>,
     /// The arrival of one of the call's requests.
     pub start_time: Instant,
-    /// Whether each call with this path looks up another name first, which removes this record.
-    pub has_earlier_lookup: bool,
 }
 
 impl WaitingOpen {
-    /// Returns the record for a call that has looked up the directory `name`, unless its last name is the same.
-    pub fn from_lookup(call: &PathCall, name: &[u8], directory_id: InodeId, start_time: Instant) -> Option<Self> {
-        (call.system_call.is_creating_open() && get_last_name(call) != name).then(|| Self {
-            call: call.clone(),
-            directory_id,
-            start_time,
-            has_earlier_lookup: true,
-        })
-    }
-
     /// Returns whether a lookup of `entry` by a thread in `call` is the last one of this open.
     pub fn ends_with_lookup(&self, call: &PathCall, entry: &EntryName) -> bool {
-        self.call == *call && self.directory_id == entry.parent_id && get_last_name(call) == entry.name
+        let mut names = call.path.rsplit(|byte| *byte == b'/').filter(|name| !matches!(*name, b"" | b"."));
+        let (last_name, directory_name) = (names.next(), self.directory_name.as_deref());
+        let is_same_path = match &self.path {
+            Some(path) => *path == call.path,
+            None => directory_name.is_some() && names.next() == directory_name,
+        };
+        (self.system_call, self.directory_id, last_name)
+            == (call.system_call, entry.parent_id, Some(entry.name.as_slice()))
+            && is_same_path
+            && directory_name != last_name
     }
-}
-
-fn get_last_name(call: &PathCall) -> &[u8] {
-    call.path.rsplit(|byte| *byte == b'/').next().unwrap_or_default()
 }
 
 /// The start of a query of an entry.
@@ -90,7 +87,7 @@ impl ConcurrentOpens {
     /// Records that `call` has got `reply` to a lookup. The kernel repeats that lookup if it had another inode at the name.
     pub fn record_lookup(&self, thread_id: u32, call: SystemCall, open: Option<WaitingOpen>, reply: PromptAttributes) {
         if call.is_open() && is_shareable(reply) {
-            self.insert_thread(thread_id, open.filter(|open| open.has_earlier_lookup), Some((call, reply)));
+            self.insert_thread(thread_id, open.filter(|open| open.directory_name.is_some()), Some((call, reply)));
         }
     }
 
@@ -160,6 +157,11 @@ mod tests {
         call
     }
 
+    fn build_open(call: &PathCall, start_time: Instant) -> WaitingOpen {
+        let (system_call, path, directory_name) = (call.system_call, Some(call.path.clone()), Some("job".into()));
+        WaitingOpen { system_call, path, directory_id: DIRECTORY.inode_id, directory_name, start_time }
+    }
+
     fn build_entry(name: &str) -> EntryName {
         EntryName { parent_id: DIRECTORY.inode_id, name: name.into() }
     }
@@ -167,7 +169,7 @@ mod tests {
     #[test]
     fn open_gets_only_the_last_reply_to_a_later_query_of_an_unchanged_name() {
         let (opens, entry, start_time) = (ConcurrentOpens::default(), build_entry("file"), Instant::now());
-        let open = WaitingOpen::from_lookup(&build_call("job/file"), b"job", DIRECTORY.inode_id, start_time).unwrap();
+        let open = build_open(&build_call("job/file"), start_time);
         let is_shared = |seconds, name_version, attributes: Option<Attributes>| {
             let start = QueryStart { time: start_time + Duration::from_secs(seconds), name_version };
             opens.record_reply(&entry, start, attributes.map(PromptAttributes::Current));
@@ -184,15 +186,18 @@ mod tests {
     #[test]
     fn first_lookup_of_a_later_call_does_not_continue_an_open() {
         let (call, start_time) = (build_call("job/file"), Instant::now());
-        let open = WaitingOpen::from_lookup(&call, b"job", DIRECTORY.inode_id, start_time).unwrap();
-        assert!(open.ends_with_lookup(&call, &build_entry("file")));
-        assert!(!open.ends_with_lookup(&call, &build_entry("job")));
-        assert!(!open.ends_with_lookup(&build_call("file"), &build_entry("file")));
-        assert!(WaitingOpen::from_lookup(&build_call("job/job"), b"job", DIRECTORY.inode_id, start_time).is_none());
+        let open = build_open(&call, start_time);
+        for open in [open.clone(), WaitingOpen { path: None, ..open.clone() }] {
+            assert!(open.ends_with_lookup(&call, &build_entry("file")));
+            assert!(!open.ends_with_lookup(&call, &build_entry("job")));
+            assert!(!open.ends_with_lookup(&build_call("file"), &build_entry("file")));
+        }
+        let repeated_name = build_call("job/job");
+        assert!(!build_open(&repeated_name, start_time).ends_with_lookup(&repeated_name, &build_entry("job")));
 
         let opens = ConcurrentOpens::default();
         for has_earlier_lookup in [false, true] {
-            let open = WaitingOpen { has_earlier_lookup, ..open.clone() };
+            let open = WaitingOpen { directory_name: has_earlier_lookup.then(|| "job".into()), ..open.clone() };
             opens.record_lookup(THREAD_ID, call.system_call, Some(open), PromptAttributes::Current(FILE));
             assert_eq!(opens.take_waiting_open(THREAD_ID).is_some(), has_earlier_lookup);
             assert!(opens.take_found_file(THREAD_ID, FILE.inode_id).is_none());

@@ -7,7 +7,7 @@ use epochfs_client::Error;
 use epochfs_client::metadata::{Attributes, EntryName, FileType, InodeId, MetadataError, PromptAttributes};
 use fuser::{Errno, FileAttr, INodeNo};
 
-use crate::caller::{Caller, PathCall};
+use crate::caller::{Caller, PathCall, SystemCall};
 use crate::concurrent_opens::{QueryStart, WaitingOpen};
 use crate::convert_error;
 use crate::kernel_inodes::convert_deleted_directory;
@@ -56,9 +56,7 @@ impl MountState {
         // Reading the caller's path costs more than a lookup under a lease.
         let result = match self.find_leased_entry(parent_id, name, thread_id) {
             Some(entry) => entry.ok_or(MetadataError::NotFound.into()),
-            None => {
-                self.query_entry(&entry.name, caller, self.inspector.find_path_call(thread_id).as_ref(), open).await
-            }
+            None => self.query_entry(&entry.name, caller, open).await,
         };
         let result = match result {
             Ok(attributes) => self.clone().pin_for_repetition(parent_id, name, attributes, thread_id).await,
@@ -110,12 +108,13 @@ impl MountState {
         &self,
         entry: &EntryName,
         caller: Caller,
-        call: Option<&PathCall>,
         open: Option<WaitingOpen>,
     ) -> Result<Attributes, Error> {
         let (parent_id, name, thread_id) = (entry.parent_id, entry.name.as_slice(), caller.thread_id);
+        let (arrival_time, system_call) = (Instant::now(), self.inspector.find_system_call(thread_id));
+        let call = system_call.and_then(|system_call| self.inspector.read_path(thread_id, system_call));
+        let (call, is_open) = (call.as_ref(), system_call.is_some_and(SystemCall::is_open));
         let open = open.filter(|open| call.is_some_and(|call| open.ends_with_lookup(call, entry)));
-        let (arrival_time, is_open) = (Instant::now(), call.is_some_and(|call| call.system_call.is_open()));
         self.deferred_creates.wait_for_name(parent_id, name).await;
         let reply = match self.query_path(parent_id, name, caller, call).await? {
             Some(None) => return Err(MetadataError::NotFound.into()),
@@ -129,7 +128,7 @@ impl MountState {
                 None => self.client.lookup_promptly(parent_id, name).await?,
             },
         };
-        call.inspect(|call| self.concurrent_opens.record_lookup(thread_id, call.system_call, open, reply));
+        system_call.inspect(|call| self.concurrent_opens.record_lookup(thread_id, *call, open, reply));
         let attributes = match reply {
             PromptAttributes::Current(attributes) => attributes,
             // The permission check of `link` holds the lock of the new entry's directory.
@@ -142,9 +141,17 @@ impl MountState {
                 return Ok(self.add_known_size(attributes));
             }
         };
-        if let Some(call) = call.filter(|_| attributes.file_type == FileType::Directory)
-            && let Some(open) = WaitingOpen::from_lookup(call, name, attributes.inode_id, arrival_time)
+        if let Some(system_call) = system_call.filter(|call| call.is_creating_open())
+            && attributes.file_type == FileType::Directory
         {
+            let (path, directory_name) = (call.map(|call| call.path.clone()), Some(name.to_vec()));
+            let open = WaitingOpen {
+                system_call,
+                path,
+                directory_id: attributes.inode_id,
+                directory_name,
+                start_time: arrival_time,
+            };
             self.concurrent_opens.record_waiting_open(thread_id, open);
         }
         // No `stat` may get the times of a lookup for an open.
@@ -243,7 +250,13 @@ impl MountState {
         }
         let call = self.inspector.read_path(thread_id, system_call)?;
         let prefetch = self.paths.plan_create_prefetch(thread_id, call.clone(), directory_id)?;
-        let open = WaitingOpen { call, directory_id, start_time: Instant::now(), has_earlier_lookup: false };
+        let open = WaitingOpen {
+            system_call,
+            path: Some(call.path),
+            directory_id,
+            directory_name: None,
+            start_time: Instant::now(),
+        };
         let results = self.client.lookup_path(directory_id, prefetch.list_names()).await.ok()?;
         let directory = (*results.first()?)?;
         // If the kernel refused the call, the result would remain for the thread's next one.
