@@ -19,4 +19,4 @@ says why a mount that only writes is not exempt. The checkpoint above did not se
 **Tests.** `test_saves_within_the_size_do_not_wait_for_a_paused_mount` in `tests/regressions/overload/test_paused_mounts.py`, and the scenario
 `saves_within_the_size_beside_a_paused_client`, which fails without `OpenedSize`. The same file has an expected failure for the extension.
 
-**Cost.** The leader keeps its entry for a mount from the open on, and not from the first save. It needs feature version 5.
+**Cost.** One more notification for each file that becomes shared with a writer, which two tests of exact counts now check separately. The leader keeps its entry for a mount from the open on, and not from the first save. It needs feature version 5.

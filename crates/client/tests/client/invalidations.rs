@@ -41,6 +41,11 @@ fn count_invalidations(caches: &[Arc<CountingCache>]) -> u64 {
     caches.iter().map(|cache| cache.invalidation_count.load(Ordering::SeqCst)).sum()
 }
 
+/// The creator is told the size once, when the file becomes shared. No call waits for that.
+fn check_creator(caches: &[Arc<CountingCache>]) {
+    assert!(count_invalidations(&caches[..1]) <= 1, "a save has notified its own client");
+}
+
 async fn write_rank(file: &File, rank: u64) {
     file.write(rank * RANK_BYTES, generate_data(rank, RANK_BYTES)).await.unwrap();
 }
@@ -73,7 +78,8 @@ fn saves_within_the_size_do_not_notify_clients_that_cache_no_data() {
             write_rank(&file, rank).await;
             file.close().await.unwrap();
         }
-        assert_eq!(count_invalidations(&caches), CLIENT_COUNT - 1);
+        assert_eq!(count_invalidations(&caches[1..]), CLIENT_COUNT - 1);
+        check_creator(&caches);
     });
 }
 
@@ -85,7 +91,8 @@ fn only_a_save_that_changes_the_size_is_announced_again() {
             for _ in 0..3 {
                 write_rank(&files[0], rank).await;
                 files[0].sync().await.unwrap();
-                assert_eq!(count_invalidations(&caches), rank + 1);
+                assert_eq!(count_invalidations(&caches[1..]), rank + 1);
+                check_creator(&caches);
             }
         }
     });
