@@ -235,6 +235,10 @@ impl StorageClient {
                     biased;
                     result = self.receive_queued_reply(&mut call) => {
                         reservation.is_answered = !matches!(result, Err(Failure::Transport(_)));
+                        // A saturated server reports a queue on each new connection, also if no large packet reaches it.
+                        if !reservation.is_answered && payload_bytes > 0 && self.shared.routing.is_saturated(server_id) {
+                            self.shared.links.get_link(server_id).record_lost_payload();
+                        }
                         let response = result?.response;
                         monitor.answered_bytes.fetch_add(payload_bytes, Relaxed);
                         return Ok((response, call));
