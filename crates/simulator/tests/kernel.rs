@@ -35,7 +35,7 @@ fn size_change_before_the_adoption_of_a_reply_is_detected() {
 
 #[test]
 fn growth_that_clears_other_mounts_data_is_detected() {
-    require_failure(Safeguard::RaiseBeforeGrowth, SCENARIO, "wrong data");
+    require_failure(Safeguard::RaiseBeforeGrowth, "growth_on_model_kernels", "wrong data");
 }
 
 #[test]

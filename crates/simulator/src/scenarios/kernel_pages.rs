@@ -215,15 +215,20 @@ impl Thread {
 
 /// Each seed enables its own mix of operations. Clients pause briefly, and no call may fail.
 pub(super) async fn mappings_on_model_kernels(injector: Arc<Injector>) {
-    run_workload(injector, false).await;
+    run_workload(injector, false, None).await;
 }
 
 /// The same, while page guards fence the kernels' sizes, and the sessions are then renewed.
 pub(super) async fn size_fences_on_model_kernels(injector: Arc<Injector>) {
-    run_workload(injector, true).await;
+    run_workload(injector, true, None).await;
 }
 
-async fn run_workload(injector: Arc<Injector>, has_fences: bool) {
+/// The same, with a fixed mix in which the file grows often beside loads and stores.
+pub(super) async fn growth_on_model_kernels(injector: Arc<Injector>) {
+    run_workload(injector, false, Some(&[Load, Load, Store, Store, Write, Truncate, Allocate, Allocate])).await;
+}
+
+async fn run_workload(injector: Arc<Injector>, has_fences: bool, fixed_operations: Option<&[Operation]>) {
     let cluster = injector.cluster.clone();
     let (world, mut kernels) = (&cluster.world, Vec::new());
     for node in cluster.list_nodes(&[NodeKind::Client]) {
@@ -239,6 +244,7 @@ async fn run_workload(injector: Arc<Injector>, has_fences: bool) {
     for operation in READING_OPERATIONS.into_iter().chain(WRITING_OPERATIONS) {
         operations.extend(std::iter::repeat_n(operation, world.draw_option([0, 0, 1, 3])));
     }
+    let operations = fixed_operations.map_or(operations, <[_]>::to_vec);
     let word_count = world.draw_option([3, 8, 24]);
     tracing::info!("{word_count} words, {operations:?}");
     let workload =
