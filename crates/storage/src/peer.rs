@@ -29,7 +29,8 @@ use crate::write::window::Window;
 pub const OVERDUE_INTERVAL: Duration = Duration::from_millis(400);
 /// Time after which a ping without an answer is reported. A later answer withdraws the report.
 const PING_TIMEOUT: Duration = Duration::from_secs(1);
-/// Time for which a peer must stay silent after a client's failed probe, before pings test it.
+/// Time for which a peer must stay silent after a client's failed probe, before pings test it, or on a saturated
+/// link before its calls fail.
 ///
 /// Congestion makes many clients probe, and must not turn their probes into failure reports.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(4);
@@ -50,6 +51,8 @@ pub struct Peer {
     pub server_id: ServerId,
     name: String,
     incarnation: Incarnation,
+    /// This server's.
+    endpoint: Endpoint,
     /// For small messages, which must not wait behind file data.
     pub control: Channel,
     /// For the records of groups whose primary is this server.
@@ -99,6 +102,30 @@ impl Health {
 
     fn has_failure_report(&self) -> bool {
         self.failure_report_count > 0 || self.count_recent_failed_fetches() >= MAX_FAILED_TRANSFER_COUNT
+    }
+}
+
+/// Decides when a call that has no reply has failed.
+struct CallTimer {
+    timeout: Duration,
+    deadline: Instant,
+    /// The start of the call, or the last progress of its connection.
+    progress_time: Instant,
+}
+
+impl CallTimer {
+    fn new(timeout: Duration) -> Self {
+        Self { timeout, deadline: Instant::now() + timeout, progress_time: Instant::now() }
+    }
+
+    fn has_expired(&mut self, progress_time: Option<Instant>, is_ping_answered: bool, is_saturated: bool) -> bool {
+        self.progress_time = progress_time.unwrap_or(self.progress_time).max(self.progress_time);
+        // Otherwise the progress can be that of other calls, while this one waits for a hung disk.
+        if is_saturated {
+            self.deadline = self.progress_time + self.timeout;
+        }
+        let max_silence = if is_saturated { SILENCE_TIMEOUT } else { PING_TIMEOUT };
+        Instant::now() >= self.deadline || (!is_ping_answered && self.progress_time.elapsed() >= max_silence)
     }
 }
 
@@ -248,25 +275,30 @@ impl Peer {
         Some(relays.swap_remove(index))
     }
 
-    /// Waits for the reply to `call`, and gives up early if the peer stops answering pings.
+    /// Waits for the reply to `call`, and gives up early if the peer stops answering pings and sends nothing else.
+    ///
+    /// `timeout` does not run while the call advances over a saturated link.
     pub async fn receive_watched<M: Method>(
         self: &Arc<Self>,
         mut call: Call<M>,
         timeout: Duration,
     ) -> Option<Reply<M::Response>> {
-        let watch = async {
-            let deadline = Instant::now() + timeout;
-            while Instant::now() < deadline {
+        let mut timer = CallTimer::new(timeout);
+        loop {
+            let check_peer = async {
                 tokio::time::sleep(OVERDUE_INTERVAL).await;
-                if !self.start_ping().await {
-                    return;
-                }
+                self.start_ping().await
+            };
+            let is_ping_answered = tokio::select! {
+                biased;
+                reply = call.receive_reply() => return reply.inspect_err(|_| self.suspect_failure()).ok(),
+                is_answered = check_peer => is_answered,
+            };
+            let is_saturated = self.endpoint.is_link_saturated()
+                || [&self.control, &self.transfer].into_iter().any(Channel::is_peer_saturated);
+            if timer.has_expired(call.get_progress_time(), is_ping_answered, is_saturated) {
+                return None;
             }
-        };
-        tokio::select! {
-            biased;
-            reply = call.receive_reply() => reply.inspect_err(|_| self.suspect_failure()).ok(),
-            () = watch => None,
         }
     }
 
@@ -370,6 +402,7 @@ impl Peers {
                     server_id: *server_id,
                     name: row.name.clone(),
                     incarnation: row.incarnation,
+                    endpoint: endpoint.clone(),
                     control,
                     replication_channels: (2..).take(replication_count).map(get_channel).collect(),
                     transfer,
@@ -403,6 +436,28 @@ impl Peers {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// Returns the second in which a call with a timeout of 10 s fails. Its connection advances for `progress_seconds`.
+    async fn find_expiry(progress_seconds: u64, is_ping_answered: bool, is_saturated: bool) -> u64 {
+        let (mut timer, mut progress_time, mut seconds) = (CallTimer::new(Duration::from_secs(10)), None, 0);
+        while !timer.has_expired(progress_time, is_ping_answered, is_saturated) {
+            tokio::time::advance(Duration::from_secs(1)).await;
+            seconds += 1;
+            progress_time = if seconds <= progress_seconds { Some(Instant::now()) } else { progress_time };
+        }
+        seconds
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn late_ping_ends_only_a_call_that_does_not_advance() {
+        assert_eq!([find_expiry(0, false, false).await, find_expiry(5, false, false).await], [1, 6]);
+        assert_eq!([find_expiry(0, false, true).await, find_expiry(5, false, true).await], [4, 9]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn progress_postpones_the_timeout_only_on_a_saturated_link() {
+        assert_eq!([find_expiry(100, true, false).await, find_expiry(100, true, true).await], [10, 110]);
+    }
 
     #[tokio::test(start_paused = true)]
     async fn link_is_reported_only_while_failed_fetches_recur() {
