@@ -14,6 +14,7 @@ SUITES = {
     "faults": [*FAULT_TEST, "--servers", "12"],
     "faults-kill": [*FAULT_TEST, "--faults", "kill-everything,kill-servers", "--rounds", "2"],
     "faults-leader-links": [*FAULT_TEST, "--faults", "cut-leader-links"],
+    "faults-congestion": [*FAULT_TEST, "--servers", "12", "--faults", "congest-links"],
     "faults-disks": [*FAULT_TEST, "--servers", "12", "--faults", "lose-one-disk", "--rounds", "2"],
     "faults-mounts": [*FAULT_TEST, "--faults", "replace-mount", "--rounds", "3"],
     "faults-slabs": [*FAULT_TEST, "--faults", ",".join(SLAB_FAULTS)],

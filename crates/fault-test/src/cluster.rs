@@ -231,6 +231,13 @@ impl Cluster {
         self.get_status()?["epoch"].as_u64().context("the status has no epoch")
     }
 
+    /// Returns how often the map leaders have logged `cause` for an epoch.
+    pub fn count_epoch_causes(&self, cause: &str) -> Result<usize> {
+        let read_log = |name| fs::read_to_string(self.directory.join(format!("{name}.log")));
+        let logs = self.list_nodes("map").into_iter().map(read_log).collect::<Result<String, _>>()?;
+        Ok(logs.lines().filter(|line| line.contains("new epoch") && line.contains(cause)).count())
+    }
+
     /// Waits until some data is coded, and returns its bytes.
     pub fn wait_for_coded_data(&self) -> Result<u64> {
         retry_until_success(|| {

@@ -1,5 +1,6 @@
 //! The faults and membership changes of a run. Each leaves all nodes running and connected.
 
+mod congestion;
 mod slabs;
 
 use std::fs;
@@ -68,6 +69,8 @@ pub enum Fault {
     PauseLeader,
     /// Kills the metadata leader
     KillLeader,
+    /// Limits the storage servers' links during a checkpoint, which must exclude nobody, and then cuts one server off
+    CongestLinks,
 }
 
 pub struct FaultInjector<'a> {
@@ -91,6 +94,7 @@ impl FaultInjector<'_> {
                 let mounts = self.choose_nodes::<1>("mount");
                 self.pause_nodes(&mounts)
             }
+            Fault::CongestLinks => self.congest_links(),
             Fault::KillWriter => self.kill_writer(),
             Fault::PauseGrantor => self.pause_nodes(&[self.find_grantor()?]),
             Fault::KillGrantor => self.restart_nodes(&[self.find_grantor()?]),

@@ -82,6 +82,14 @@ impl Network {
         Ok(())
     }
 
+    /// Sets the queueing discipline of both directions of the link of `host`, in the syntax of `tc`.
+    pub fn set_link_queue(host: usize, discipline: &str) -> Result<()> {
+        [(0, format!("port{host}")), (host, "eth0".to_owned())].iter().try_for_each(|(owner, device)| {
+            let arguments = format!("-n {} qdisc replace dev {device} root {discipline}", get_namespace(*owner));
+            run_command(Command::new("tc").args(arguments.split(' '))).map(drop)
+        })
+    }
+
     /// Drops all traffic between the two sets of hosts.
     pub fn partition_hosts(&mut self, first_hosts: &[usize], second_hosts: &[usize]) -> Result<()> {
         self.block_traffic(first_hosts, second_hosts)?;

@@ -35,7 +35,7 @@ pub struct RunArguments {
     /// Turn coded writes off. Otherwise some data must be coded at the start of each fault and of the final read
     #[arg(long)]
     replicated: bool,
-    /// The faults [default: all but cut-leader-links, lose-one-disk, rebuild-fragments, move-fragments, replace-mount, those of writers, grantors and leaders, and kill-everything, which weakens the check of unsaved writes]
+    /// The faults [default: all but congest-links, cut-leader-links, lose-one-disk, rebuild-fragments, move-fragments, replace-mount, those of writers, grantors and leaders, and kill-everything, which weakens the check of unsaved writes]
     #[arg(long, value_delimiter = ',')]
     faults: Vec<Fault>,
 }
@@ -57,6 +57,7 @@ pub fn run_fault_test(mut arguments: RunArguments) -> Result<()> {
                     | Fault::KillGrantor
                     | Fault::PauseLeader
                     | Fault::KillLeader
+                    | Fault::CongestLinks
             )
         };
         arguments.faults.extend(Fault::value_variants().iter().filter(is_default));

@@ -84,3 +84,8 @@ fn epoch_for_each_coordinator_is_detected() {
 fn verdict_on_a_congested_server_is_detected() {
     require_failure(Safeguard::LoadReport, "writes_behind_a_long_input_queue", "false verdict");
 }
+
+#[test]
+fn late_verdict_in_a_saturated_pool_is_detected() {
+    require_failure(Safeguard::FurtherPings, "cut_off_member_behind_saturated_links", "late verdict");
+}

@@ -1,14 +1,17 @@
-//! Delays that must cause no verdict and few epochs.
+//! Delays that must cause no verdict and few epochs, and must not hide a failure.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join;
-use tokio::time::sleep;
+use bytes::Bytes;
+use epochfs_client::OpenOptions;
+use futures::future::{join, join_all};
+use tokio::time::{sleep, timeout};
 
-use super::{POLL_INTERVAL, REACTION_TIME, check_range, generate_data, save_range, start_drain};
+use super::{POLL_INTERVAL, REACTION_TIME, check_range, generate_data, list_members, save_range, start_drain};
 use crate::faults::Injector;
 use crate::node::NodeKind;
+use crate::scenarios::run_without_error;
 use crate::settings::Settings;
 
 const PATH: &str = "/checkpoint";
@@ -20,6 +23,12 @@ const LONG_INPUT_DELAY: Duration = Duration::from_secs(4);
 const INPUT_DELAY_STEP: Duration = Duration::from_millis(40);
 /// The drain, and the activations after 25 ms, 100 ms, 400 ms and 1.6 s, and the last ones.
 const MAX_DRAIN_EPOCH_COUNT: u64 = 6;
+const LINK_BYTES_PER_SECOND: u64 = 300_000;
+const LINK_QUEUE_BYTES: usize = 200_000;
+/// Ten links need 24 s for the fragments of these clients' files.
+const WRITER_COUNT: usize = 14;
+const FILE_BYTES: usize = 4 << 20;
+const MAX_EXCLUSION_TIME: Duration = Duration::from_secs(16);
 
 pub fn adjust_settings(settings: &mut Settings) {
     super::use_idle_pool(settings);
@@ -60,4 +69,51 @@ pub async fn drain_with_uneven_coordinators(injector: Arc<Injector>) {
     let epoch_count = cluster.fetch_map().await.epoch.0 - first_epoch.0;
     assert!(epoch_count <= MAX_DRAIN_EPOCH_COUNT, "too many epochs: a drain took {epoch_count}");
     servers.iter().for_each(|server| cluster.world.network.set_input_delay(&server.machine.name, Duration::ZERO));
+}
+
+pub fn use_many_writers(settings: &mut Settings) {
+    super::use_idle_pool(settings);
+    (settings.client_count, settings.write_buffer_bytes, settings.memory_limit_bytes) =
+        (WRITER_COUNT, 64 << 20, 1 << 30);
+    (settings.store.capacity_bytes, settings.actor_counts) = (Some(1 << 30), Default::default());
+}
+
+/// A checkpoint saturates all links. A member, to which only its primary sends records, then loses its links to the servers.
+pub async fn cut_off_member_behind_saturated_links(injector: Arc<Injector>) {
+    let (cluster, servers) = (&injector.cluster, injector.cluster.list_nodes(&[NodeKind::Storage]));
+    sleep(REACTION_TIME).await;
+    let ([_, member, _], expected_epoch) = (list_members(cluster).await, cluster.fetch_map().await.epoch);
+    for server in &servers {
+        cluster.world.network.set_link_rate(&server.machine.name, LINK_BYTES_PER_SECOND, LINK_QUEUE_BYTES);
+    }
+    let wait_for_exclusion = async {
+        loop {
+            let map = cluster.fetch_map().await;
+            if let Some(server) = map.servers.values().find(|server| server.exclusion.is_some()) {
+                return assert_eq!(server.name, *member.machine.name, "false verdict");
+            }
+            sleep(10 * POLL_INTERVAL).await;
+        }
+    };
+    let check_exclusion = async {
+        timeout(MAX_EXCLUSION_TIME, wait_for_exclusion).await.expect("late verdict on a server that is cut off");
+        cluster.world.network.remove_link_rates();
+    };
+    let cut_off_member = async {
+        sleep(REACTION_TIME).await;
+        assert_eq!(cluster.fetch_map().await.epoch, expected_epoch, "false verdict before the fault");
+        injector.isolate_nodes(std::slice::from_ref(&member), &[NodeKind::Storage], check_exclusion).await;
+    };
+    let clients = cluster.list_nodes(&[NodeKind::Client]);
+    let writes = clients.iter().enumerate().map(|(index, node)| {
+        let data = Bytes::from(generate_data(cluster, FILE_BYTES));
+        run_without_error(node, move |client| async move {
+            let file = client.open_path(&format!("/rank-{index}"), OpenOptions::CREATE).await?;
+            file.write(0, data.clone()).await?;
+            file.sync().await?;
+            assert!(file.read(0, FILE_BYTES as u64).await?.concat() == data, "wrong bytes in /rank-{index}");
+            file.close().await
+        })
+    });
+    join(join_all(writes), cut_off_member).await;
 }
