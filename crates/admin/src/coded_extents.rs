@@ -255,6 +255,7 @@ mod tests {
             down_since: None,
             old_disk_incarnation: Default::default(),
             copied_disk_incarnation: Default::default(),
+            confirmed_incarnation: Default::default(),
             maintenance: None,
             was_active_at_loss: false,
             directory_checksum: 0,

@@ -125,6 +125,8 @@ pub enum Safeguard {
     PolicyConfirmation,
     /// A fragment is unusable until its restarted holder has listed it.
     RestartedHolder,
+    /// The map shows that a restarted holder has confirmed its fragments, so that a new primary does not ask again.
+    ConfirmedHolder,
     /// A report has the epoch of the server table with which its group was scanned.
     ReportEpoch,
     /// A write waits for the release of fragments before it is refused for lack of space.

@@ -53,6 +53,9 @@ pub struct Server {
     /// The last incarnation that started with a copy of its files. Nothing shows when that copy was made.
     #[serde(with = "epochfs_types::since_v3")]
     pub copied_disk_incarnation: Incarnation,
+    /// The last incarnation that has confirmed all live fragments for which an earlier one has issued the receipts.
+    #[serde(with = "epochfs_types::since_v5")]
+    pub confirmed_incarnation: Incarnation,
     /// Whether it was active when it was declared lost or got another disk. No drain has then promised three copies.
     #[serde(with = "epochfs_types::since_v4")]
     pub was_active_at_loss: bool,

@@ -28,6 +28,7 @@ fn generate_map(random: &mut StdRng) -> ClusterMap {
             exclusion: None,
             old_disk_incarnation: Incarnation(0),
             copied_disk_incarnation: Incarnation(0),
+            confirmed_incarnation: Incarnation(0),
             was_active_at_loss: false,
             directory_checksum: 0,
             maintenance: None,

@@ -19,6 +19,7 @@ pub fn create_servers(server_count: u32) -> BTreeMap<ServerId, Server> {
         down_since: None,
         old_disk_incarnation: Default::default(),
         copied_disk_incarnation: Default::default(),
+        confirmed_incarnation: Default::default(),
         maintenance: None,
         was_active_at_loss: false,
         directory_checksum: 0,

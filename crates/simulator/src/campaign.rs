@@ -119,6 +119,7 @@ pub const SAFEGUARDS: &[Safeguard] = &[
     Safeguard::CodedPolicy,
     Safeguard::PolicyConfirmation,
     Safeguard::RestartedHolder,
+    Safeguard::ConfirmedHolder,
     Safeguard::ReportEpoch,
     Safeguard::ConversionBeforeNoSpace,
     Safeguard::FallbackRequestId,

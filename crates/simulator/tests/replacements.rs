@@ -89,3 +89,8 @@ fn verdict_on_a_congested_server_is_detected() {
 fn late_verdict_in_a_saturated_pool_is_detected() {
     require_failure(Safeguard::FurtherPings, "cut_off_member_behind_saturated_links", "late verdict");
 }
+
+#[test]
+fn false_alarm_of_a_new_primary_is_detected() {
+    require_failure(Safeguard::ConfirmedHolder, "new_primary_after_a_holder_restart", "false alarm");
+}

@@ -328,7 +328,7 @@ impl MapState {
             Operation::ChangeServers(changes, coded) => {
                 return Outcome::ServersChanged(self.change_servers(&changes, &coded, change));
             }
-            Operation::ConfirmHolders(holder_epoch) => self.confirm_holders(holder_epoch),
+            Operation::ConfirmHolders(holder_epoch) => self.confirm_holders(holder_epoch, &mut change),
             Operation::RecordUnusedHolders(holders) => self.record_unused_holders(&holders, &mut change),
             Operation::SetMigration(request) => {
                 let result = self.set_migration(&request, &mut change);

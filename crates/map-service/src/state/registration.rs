@@ -112,6 +112,7 @@ impl MapState {
             exclusion: None,
             old_disk_incarnation: Incarnation(0),
             copied_disk_incarnation: Incarnation(0),
+            confirmed_incarnation: Incarnation(0),
             maintenance: None,
             was_active_at_loss: false,
             directory_checksum: 0,

@@ -219,7 +219,9 @@ impl Replica {
                 (FragmentHealth::Unconfirmed, conditions.uptime.saturating_sub(time))
             }
             (None, None)
-                if holder.incarnation != receipt.incarnation && is_safeguard_enabled(Safeguard::RestartedHolder) =>
+                if holder.incarnation != receipt.incarnation
+                    && holder.incarnation != holder.confirmed_incarnation
+                    && is_safeguard_enabled(Safeguard::RestartedHolder) =>
             {
                 let evidence = (holder.incarnation, Evidence::AwaitedSince(conditions.uptime));
                 self.coded.extents.entry(version).or_default().evidence.insert(index, evidence);

@@ -2,11 +2,12 @@
 
 use std::sync::Arc;
 
-use epochfs_protocol::admin::{Health, ServerChange};
+use epochfs_protocol::admin::{DiagnosisKind, Health, ServerChange};
 use epochfs_protocol::coding::CheckFragments;
 use epochfs_protocol::storage::Fence;
 use tokio::time::sleep;
 
+use super::rebuilds::{fail_nodes, wait_for_health};
 use super::scripted_write::{ScriptedWrite, call_server};
 use super::{
     MESSAGE_DELAY, POLL_INTERVAL, REACTION_TIME, check_statuses, delay_maps, get_primary, list_members, list_names,
@@ -32,6 +33,27 @@ pub async fn holder_with_an_old_disk(injector: Arc<Injector>) {
     injector.apply_disk_loss(backup, DiskLoss::OldDisks);
     delay_maps(&injector, check_statuses(&injector.cluster, MESSAGE_DELAY)).await;
     check_statuses(&injector.cluster, REACTION_TIME).await;
+    write.wait_for_repair().await;
+    write.check_contents().await;
+}
+
+/// A restarted holder has confirmed its fragment. A new primary does not report it as missing, until the next restart.
+pub async fn new_primary_after_a_holder_restart(injector: Arc<Injector>) {
+    let (cluster, (write, backup)) = (&injector.cluster, save_after_backup(&injector).await);
+    drop(fail_nodes(cluster, &write.holders[..1]).await);
+    wait_for_liveness(cluster, &write.holders[..1], false).await;
+    wait_for_health(cluster).await;
+    sleep(REACTION_TIME).await;
+    replace_primary(&injector).await;
+    let end_time = cluster.world.get_time() + MESSAGE_DELAY;
+    while cluster.world.get_time() < end_time {
+        let diagnoses = cluster.fetch_status().await.diagnoses;
+        let has_alarm = diagnoses.iter().any(|diagnosis| diagnosis.kind == DiagnosisKind::FragmentsMissing);
+        assert!(!has_alarm, "false alarm: {diagnoses:?}");
+        sleep(POLL_INTERVAL).await;
+    }
+    injector.apply_disk_loss(backup, DiskLoss::OldDisks);
+    check_statuses(cluster, REACTION_TIME).await;
     write.wait_for_repair().await;
     write.check_contents().await;
 }
