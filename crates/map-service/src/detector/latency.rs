@@ -6,8 +6,8 @@
 //! A large pool needs longer evidence. At any time, one of its servers is briefly slow; a verdict interrupts all clients;
 //! and they have spares for their fragments meanwhile. See `journal/design/congestion.md`.
 //!
-//! An overloaded server needs the longest evidence, unless it gets almost no processor time. In an overloaded pool, the
-//! peak rate is out of every server's reach, so only the others' present rate counts.
+//! In an overloaded pool, the peak rate is out of every server's reach, and a saturated link needs the longest evidence.
+//! A link that is saturated alone, at a low rate, is degraded.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -30,6 +30,8 @@ const MIN_OUTLIER_LATENCY: Duration = Duration::from_millis(100);
 /// The evidence must last once as long again for each of this many servers, up to [`MAX_POOL_FACTOR`] times.
 const SERVERS_PER_POOL_FACTOR: usize = 12;
 const MAX_POOL_FACTOR: usize = 5;
+/// Time after an overload of the pool in which single servers may still work off its queues.
+const OVERLOAD_TAIL_TIME: Duration = Duration::from_secs(15);
 /// The rate of a server that waits for its processors counts this many times.
 const STARVED_RATE_FACTOR: u64 = 2;
 
@@ -62,6 +64,8 @@ pub struct Latencies {
     pool_rates: VecDeque<u64>,
     /// The highest rate that all of those have reached. The start of a checkpoint only fills buffers.
     peak_rate: u64,
+    /// The last window in which the pool was overloaded.
+    overload_time: Option<Duration>,
 }
 
 impl Latencies {
@@ -85,6 +89,9 @@ impl Latencies {
     ) -> Vec<ServerId> {
         if now - self.window_start >= WINDOW {
             self.window_start = now;
+            if is_pool_overloaded(bottlenecks.len(), state.map.servers.len()) {
+                self.overload_time = Some(now);
+            }
             self.score_outliers(state, bottlenecks);
         }
         self.scores.retain(|server_id, score| *score > 0 && is_healthy_member(state, server_id));
@@ -103,8 +110,8 @@ impl Latencies {
         self.pool_rates.resize(pool_factor, 0);
         self.peak_rate = self.pool_rates.iter().copied().min().unwrap_or(0).max(self.peak_rate);
         let Some(threshold) = self.pool_latency.map(|latency| latency.saturating_mul(OUTLIER_FACTOR)) else { return };
-        let has_peak_rate = !is_pool_overloaded(bottlenecks.len(), state.map.servers.len());
-        let peak_rate = if has_peak_rate { self.peak_rate } else { 0 };
+        let has_pool_overload = self.overload_time.is_some_and(|time| self.window_start - time < OVERLOAD_TAIL_TIME);
+        let peak_rate = if has_pool_overload { 0 } else { self.peak_rate };
         for (server_id, latency) in latencies {
             let Some(rates) = rates.get(&server_id) else { continue };
             let is_outlier = latency >= threshold.max(MIN_OUTLIER_LATENCY);
@@ -112,11 +119,11 @@ impl Latencies {
             let get_score = |rate| get_outlier_score(rate, pool_rate, peak_rate);
             let increase =
                 get_score(rates.total).filter(|_| is_outlier).map(|increase| match bottlenecks.get(&server_id) {
-                    None => increase,
+                    Some(Bottleneck::Network) if has_pool_overload => 1,
                     Some(Bottleneck::Processors) => {
                         get_score(rates.total.saturating_mul(STARVED_RATE_FACTOR)).unwrap_or(1)
                     }
-                    Some(Bottleneck::Network) => 1,
+                    Some(Bottleneck::Network) | None => increase,
                 });
             *score = match increase {
                 Some(increase) => (*score + increase.div_ceil(pool_factor as u32)).min(SLOW_SCORE),
