@@ -8,7 +8,9 @@ use epochfs_client::OpenOptions;
 use futures::future::{join, join_all};
 use tokio::time::{sleep, timeout};
 
-use super::{POLL_INTERVAL, REACTION_TIME, check_range, generate_data, list_members, save_range, start_drain};
+use super::{
+    POLL_INTERVAL, REACTION_TIME, check_range, generate_data, list_members, list_names, save_range, start_drain,
+};
 use crate::faults::Injector;
 use crate::node::NodeKind;
 use crate::scenarios::run_without_error;
@@ -36,21 +38,25 @@ pub fn adjust_settings(settings: &mut Settings) {
     (settings.stripe_size_bytes, settings.actor_counts) = (SMALL_STRIPE_BYTES as u32, Default::default());
 }
 
-/// One server answers each ping after seconds, while all others have records for it. The map does not change.
+/// Four servers answer each ping after seconds, while all others have records for them. The map does not change.
+///
+/// One such server alone would have a degraded link, and be slow.
 pub async fn writes_behind_a_long_input_queue(injector: Arc<Injector>) {
-    let (cluster, [server]) = (&injector.cluster, injector.cluster.draw_servers());
+    let (cluster, servers) = (&injector.cluster, injector.cluster.draw_servers::<4>());
+    let set_delay =
+        |delay| servers.iter().for_each(|node| cluster.world.network.set_input_delay(&node.machine.name, delay));
     let data = generate_data(cluster, GROUP_COUNT as usize * SMALL_STRIPE_BYTES);
     save_range(cluster, PATH, 0, &data).await;
     sleep(REACTION_TIME).await;
     let expected_epoch = cluster.fetch_map().await.epoch;
-    cluster.world.network.set_input_delay(&server.machine.name, LONG_INPUT_DELAY);
+    set_delay(LONG_INPUT_DELAY);
     let end_delay = async {
         sleep(5 * LONG_INPUT_DELAY).await;
-        cluster.world.network.set_input_delay(&server.machine.name, Duration::ZERO);
+        set_delay(Duration::ZERO);
     };
     join(save_range(cluster, PATH, 0, &data), end_delay).await;
     sleep(LONG_INPUT_DELAY).await;
-    assert_eq!(cluster.fetch_map().await.epoch, expected_epoch, "false verdict on {}", server.machine.name);
+    assert_eq!(cluster.fetch_map().await.epoch, expected_epoch, "false verdict on {:?}", list_names(&servers));
     check_range(cluster, PATH, 0, &data).await;
 }
 
