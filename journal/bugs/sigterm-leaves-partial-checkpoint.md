@@ -14,3 +14,6 @@ Recording the loss for the next ordinary commit kept the mount from ending, beca
 **Tests.** `client/test_interrupted_writers.py`.
 
 **Cost.** One commit for each such file.
+
+**Open.** After `umount -f`, a file passes as closed if a duplicate of its descriptor was closed after its last write, as by a child process. An ordinary unmount
+can drop a closed file's release, so an unreleased file proves nothing. `test_forced_unmount_interrupts_all_writers` has that case as an expected failure.

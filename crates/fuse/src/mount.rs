@@ -221,6 +221,8 @@ impl Mount {
                 // An aborted connection interrupts the writers. An unmount can drop only the release of a closed file.
                 for file in self.state.files.list_files().iter().filter(|file| file.is_writable()) {
                     if !file.is_flushed.load(Ordering::Relaxed) || file.get_inode().kernel_file.has_exclusive_lease() {
+                        // The drop of the mount's state can release the file before the client is closed.
+                        file.get_file().record_lost_write();
                         self.state.client.interrupt_writer(file.get_file());
                     }
                 }

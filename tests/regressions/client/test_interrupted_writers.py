@@ -88,3 +88,19 @@ def test_file_of_a_rank_that_gets_sigbus_is_refused():
     os.waitpid(rank_pid, 0)
     signal_nodes(signal.SIGCONT, ["mount-1"])
     assert not try_commit()
+
+
+@pytest.mark.parametrize("closes_duplicate", [False, pytest.param(True, marks=pytest.mark.xfail(reason="known issue"))])
+def test_forced_unmount_interrupts_all_writers(closes_duplicate):
+    prepare_cluster()
+    rank, directories = Worker(), [f"run/step-{index}" for index in range(10)]
+    for directory in directories:
+        get_mount_path(0, directory).mkdir()
+        output = rank.evaluate_expression(f"os.open('{get_mount_path(0, directory)}/rank', os.O_WRONLY | os.O_CREAT)")
+        rank.evaluate_expression(f"os.write({output}, b'x' * 1000), os.fsync({output})")
+    if closes_duplicate:
+        rank.evaluate_expression(f"os.close(os.dup({output}))")
+    subprocess.run(["umount", "--force", get_mount_point(0)], check=False)
+    wait_until(lambda: not get_pid("mount-0"), 120, "the exit of mount-0")
+    for directory in directories:
+        assert show_epochfs("checkpoint", "commit", get_mount_path(1, directory), "--expect-files", 1).returncode != 0
