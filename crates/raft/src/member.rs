@@ -40,6 +40,8 @@ pub(crate) struct Member {
     pub failure: watch::Sender<Option<String>>,
     /// See [`crate::RaftNode::watch_leadership`].
     pub leadership: watch::Sender<Option<u64>>,
+    /// See [`Self::wait_for_write_turn`].
+    pub write_turn: tokio::sync::Mutex<()>,
 }
 
 impl Member {
@@ -68,6 +70,24 @@ impl Member {
             result = operation => result,
         };
         result.ok_or_else(|| self.get_not_leader())
+    }
+
+    /// Waits for the earlier writes, and until openraft accepts another. It must run within [`Self::run_as_leader`].
+    ///
+    /// openraft refuses a write while the majority's last acknowledgement is older than its lease. The service would
+    /// restart its leader, and all clients would repeat their requests. Waiting lets the queues drain instead.
+    pub async fn wait_for_write_turn(&self) -> impl Drop {
+        let (turn, max_age) =
+            (self.write_turn.lock().await, self.options.get_lease() - self.options.heartbeat_interval / 2);
+        let is_lease_ending = |metrics: &RaftMetrics| {
+            !metrics.membership_config.voter_ids().eq([metrics.id])
+                && metrics.last_quorum_acked.is_some_and(|time| time.elapsed() > max_age)
+        };
+        while self.read_metrics(is_lease_ending) {
+            record_coverage("raft: write waited for the lease");
+            tokio::time::sleep(METRICS_INTERVAL).await;
+        }
+        turn
     }
 
     pub fn get_leader_term(&self) -> LeaderResponse<u64> {
@@ -151,8 +171,22 @@ impl Member {
 
     /// Returns whether a majority has answered this leader recently. A sole voter sends no heartbeats.
     pub fn has_quorum(&self, metrics: &RaftMetrics) -> bool {
+        let is_recent = |age: Duration| {
+            let timeout = self.options.get_silence_timeout();
+            age < timeout || age < timeout + self.measure_congestion_margin(metrics)
+        };
         metrics.membership_config.voter_ids().eq([metrics.id])
-            || metrics.last_quorum_acked.is_some_and(|time| time.elapsed() < self.options.get_silence_timeout())
+            || metrics.last_quorum_acked.is_some_and(|time| is_recent(time.elapsed()))
+    }
+
+    /// Returns the largest margin of the paths to a bare majority. The clients' messages can fill this member's link.
+    fn measure_congestion_margin(&self, metrics: &RaftMetrics) -> Duration {
+        let membership = &metrics.membership_config;
+        let peers = membership.voter_ids().filter(|id| *id != metrics.id).filter_map(|id| membership.get_node(&id));
+        let channels = peers.map(|peer| self.endpoint.get_channel(&peer.address, HEARTBEAT_CHANNEL));
+        let mut margins = Vec::from_iter(channels.filter_map(|channel| channel.find_congestion_margin()));
+        margins.sort_unstable();
+        margins.into_iter().take(membership.voter_ids().count() / 2).next_back().unwrap_or_default()
     }
 
     /// Stops this member if the leader with `vote`, whose log has `log_ids`, lacks an entry that is committed here.

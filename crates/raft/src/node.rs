@@ -163,7 +163,9 @@ impl<S: StateMachine> RaftNode<S> {
         let leader_id = CommittedLeaderIdOf::<TypeConfig> { term, node_id: self.member.log.member_id };
         let operation = async {
             let (responder, receiver) = ProgressResponder::complete_only();
+            let turn = self.member.wait_for_write_turn().await;
             self.member.raft.write(Command(bytes.into())).with_leader(leader_id).responder(responder).await.ok()?;
+            drop(turn);
             let response = receiver.await.ok()?.ok()?;
             self.parts.witness_recorder.record_exposed_commit(response.log_id).await;
             response.data.value
@@ -293,6 +295,7 @@ async fn start_member(
         endpoint: endpoint.clone(),
         own_address: options.address.clone(),
         control_timeout: options.get_silence_timeout() / 2,
+        heartbeat_interval: options.heartbeat_interval,
     };
     let config = options.to_config().validate().map_err(|error| RaftError::Stopped(error.to_string()))?;
     let raft = Raft::new(log.member_id, Arc::new(config), network, log.clone(), store.clone()).await;
@@ -310,6 +313,7 @@ async fn start_member(
         endpoint,
         recovery: recovery.into(),
         leadership: watch::Sender::new(None),
+        write_turn: Default::default(),
     }))
 }
 

@@ -62,13 +62,18 @@ impl Options {
         self.heartbeat_interval * 12
     }
 
+    /// Returns the time after a heartbeat for which its receiver votes for no other member.
+    pub(crate) fn get_lease(&self) -> Duration {
+        self.heartbeat_interval * 6
+    }
+
     pub(crate) fn to_config(&self) -> Config {
         let heartbeat_milliseconds = self.heartbeat_interval.as_millis() as u64;
         Config {
             heartbeat_interval: heartbeat_milliseconds,
             // A follower first waits for `election_timeout_max`, which is the leader's lease.
             election_timeout_min: 3 * heartbeat_milliseconds,
-            election_timeout_max: 6 * heartbeat_milliseconds,
+            election_timeout_max: self.get_lease().as_millis() as u64,
             snapshot_policy: SnapshotPolicy::LogsSinceLast(self.snapshot_entry_count),
             // `log_retention` purges the log instead.
             max_in_snapshot_log_to_keep: u64::MAX,

@@ -38,6 +38,8 @@ const MIN_HANDSHAKE_BACKOFF: Duration = Duration::from_millis(500);
 const MAX_HANDSHAKE_BACKOFF: Duration = Duration::from_secs(4);
 /// A server's link counts as saturated for this time after its report. It exceeds the timeout of a silent connection.
 const SATURATION_MEMORY: Duration = Duration::from_secs(20);
+/// A path's delay lengthens a timeout this many times. A request can need a retransmission.
+const PATH_DELAY_FACTOR: u32 = 3;
 
 /// One reply to a call.
 #[derive(Debug)]
@@ -449,10 +451,22 @@ impl Channel {
         if is_handshaking { 2 * handshake_queue::MAX_WAIT } else { Duration::ZERO }
     }
 
-    /// Returns the time that a round trip of the open connection spends in the network's queues, by the kernel's estimate.
-    pub(crate) fn find_path_delay(&self) -> Option<Duration> {
+    /// Returns the time to add to a timeout, because the open connection's packets wait in the network's queues.
+    pub fn find_congestion_margin(&self) -> Option<Duration> {
         let connection = self.0.connection.lock().clone()?;
-        connection.state.find_path_delay()
+        Some(connection.state.find_path_delay()? * PATH_DELAY_FACTOR)
+    }
+
+    /// Like [`Self::call`], with a `timeout` that is longer by [`Self::find_congestion_margin`].
+    pub async fn call_with_margin<M: Method>(
+        &self,
+        request: &M,
+        timeout: Duration,
+    ) -> Result<M::Response, TransportError> {
+        let mut call = self.start_call(request, Payload::default());
+        let reply =
+            call.receive_reply_before(Instant::now() + timeout, || self.find_congestion_margin().unwrap_or_default());
+        reply.await.unwrap_or(Err(TransportError::TimedOut))
     }
 
     /// Returns the server's last report on the current connection, unless it has expired.
@@ -563,6 +577,24 @@ impl<M: Method> Call<M> {
     /// Makes a drop before the reply tell the server. See [`crate::Router::enable_cancellation`].
     pub fn cancel_on_drop(&mut self) {
         self.cancels_on_drop = true;
+    }
+
+    /// Returns the next response, or `None` once `deadline` and the current result of `get_margin` have passed.
+    pub(crate) async fn receive_reply_before(
+        &mut self,
+        deadline: Instant,
+        get_margin: impl Fn() -> Duration,
+    ) -> Option<Result<M::Response, TransportError>> {
+        let mut extended_deadline = deadline;
+        loop {
+            if let Ok(reply) = tokio::time::timeout_at(extended_deadline, self.receive_reply()).await {
+                return Some(reply.map(|reply| reply.response));
+            }
+            extended_deadline = deadline + get_margin();
+            if extended_deadline <= Instant::now() {
+                return None;
+            }
+        }
     }
 
     /// Waits for the first reply or failure frame, and returns it undecoded. The call must then be dropped.

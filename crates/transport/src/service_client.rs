@@ -13,10 +13,10 @@ use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::Instant;
 
 use self::attempts::{Attempts, Progress, Route};
-use crate::{Call, Channel, Endpoint, Payload, TransportError};
+use crate::{Channel, Endpoint, Payload, TransportError};
 
 const MIN_BACKOFF: Duration = Duration::from_millis(20);
 const MAX_BACKOFF: Duration = Duration::from_secs(1);
@@ -25,8 +25,6 @@ const MAX_BACKOFF: Duration = Duration::from_secs(1);
 const SEARCH_DELAY: Duration = Duration::from_millis(300);
 /// Mean time between two attempts to connect to the members that have no connection.
 const STANDBY_CONNECT_INTERVAL: Duration = Duration::from_secs(30);
-/// Each timeout is longer by this multiple of [`Channel::find_path_delay`].
-const PATH_DELAY_FACTOR: u32 = 3;
 /// The timeout of a query that may be in a long queue. It exceeds the time after which a silent connection fails.
 const QUEUED_QUERY_TIMEOUT: Duration = Duration::from_secs(15);
 
@@ -148,34 +146,16 @@ impl ServiceClient {
 
     async fn query_member(&self, address: &str, timeout: Duration) -> Result<NotLeader, TransportError> {
         let mut call = self.get_channel(address).start_call(&GetMemberAddresses, Payload::default());
-        self.receive_reply(&mut call, address, Instant::now() + timeout).await.unwrap_or(Err(TransportError::TimedOut))
+        let reply = call.receive_reply_before(Instant::now() + timeout, || self.measure_congestion_margin(address));
+        reply.await.unwrap_or(Err(TransportError::TimedOut))
     }
 
     /// Returns the time to add to a timeout, because packets to `address` wait in the network.
     fn measure_congestion_margin(&self, address: &str) -> Duration {
-        let path_delay = self.get_channel(address).find_path_delay();
+        let margin = self.get_channel(address).find_congestion_margin();
         let mut progress = self.progress.lock();
-        progress.path_delay = path_delay.unwrap_or(progress.path_delay);
-        progress.path_delay * PATH_DELAY_FACTOR
-    }
-
-    /// Returns the reply to `call`, or `None` once `deadline` and the congestion margin of `address` have passed.
-    async fn receive_reply<M: Method>(
-        &self,
-        call: &mut Call<M>,
-        address: &str,
-        deadline: Instant,
-    ) -> Option<Result<M::Response, TransportError>> {
-        let mut extended_deadline = deadline;
-        loop {
-            if let Ok(reply) = timeout_at(extended_deadline, call.receive_reply()).await {
-                return Some(reply.map(|reply| reply.response));
-            }
-            extended_deadline = deadline + self.measure_congestion_margin(address);
-            if extended_deadline <= Instant::now() {
-                return None;
-            }
-        }
+        progress.congestion_margin = margin.unwrap_or(progress.congestion_margin);
+        progress.congestion_margin
     }
 
     /// Asks the presumed leader, or else the forwarder. Returns whether either has a current list.
@@ -286,7 +266,10 @@ impl ServiceClient {
             let (mut backoff, mut unreachable_addresses) = (Backoff::new(MIN_BACKOFF, MAX_BACKOFF), BTreeSet::new());
             loop {
                 match self.try_each_member(attempts, failed_attempt.take(), &mut unreachable_addresses).await {
-                    Ok(None) => tokio::time::sleep(backoff.take_jittered_delay()).await,
+                    Ok(None) => {
+                        let margin = self.progress.lock().congestion_margin;
+                        tokio::time::sleep(backoff.take_jittered_delay() + margin).await;
+                    }
                     Ok(Some(response)) => return Ok(response),
                     Err(error) => return Err(error),
                 }

@@ -77,8 +77,11 @@ async fn ask_majority(member: &Member, term: u64, silent_ids: &mut Vec<MemberId>
             request: ConfirmVote(vote),
             padding: bytes::Bytes::new(),
         };
-        let reply =
-            member.endpoint.get_channel(&peer.address, CONFIRMATION_CHANNEL).call(&message, ROUND_TIMEOUT).await;
+        let reply = member
+            .endpoint
+            .get_channel(&peer.address, CONFIRMATION_CHANNEL)
+            .call_with_margin(&message, ROUND_TIMEOUT)
+            .await;
         (!matches!(reply, Ok(Ok(true)))).then_some(member_id)
     });
     let failed_ids = Vec::from_iter(join_all(calls).await.into_iter().flatten());

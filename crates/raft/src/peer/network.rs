@@ -1,5 +1,6 @@
 //! Sends openraft's requests through `epochfs_transport`.
 
+use std::convert::Infallible;
 use std::pin::pin;
 use std::time::Duration;
 
@@ -7,7 +8,7 @@ use bytes::Bytes;
 use epochfs_protocol::Method;
 use epochfs_protocol::peer::JUMBO_FRAME_PADDING;
 use epochfs_runtime::get_random_u64;
-use epochfs_transport::{Channel, Endpoint};
+use epochfs_transport::{Channel, Endpoint, Payload};
 use futures::future::{BoxFuture, Either, select};
 use futures::stream::{BoxStream, Stream};
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
@@ -42,12 +43,20 @@ pub(crate) struct Network {
     pub own_address: String,
     /// Timeout of heartbeats and votes.
     pub control_timeout: Duration,
+    pub heartbeat_interval: Duration,
 }
 
 impl Network {
     fn create_peer(&self, member_id: MemberId, member: &MemberInfo, channel_index: u8, timeout: Duration) -> Peer {
         let channel = self.endpoint.get_channel(&member.address, channel_index);
-        Peer { member_id, own_address: self.own_address.clone(), channel, timeout, padding_time: None }
+        Peer {
+            member_id,
+            own_address: self.own_address.clone(),
+            channel,
+            timeout,
+            padding_time: None,
+            repetition_interval: None,
+        }
     }
 }
 
@@ -59,7 +68,8 @@ impl RaftNetworkFactory<TypeConfig> for Network {
     }
 
     async fn new_heartbeat_client(&mut self, member_id: MemberId, member: &MemberInfo) -> Peer {
-        self.create_peer(member_id, member, HEARTBEAT_CHANNEL, self.control_timeout)
+        let peer = self.create_peer(member_id, member, HEARTBEAT_CHANNEL, self.control_timeout);
+        Peer { repetition_interval: Some(self.heartbeat_interval), ..peer }
     }
 
     async fn new_snapshot_client(&mut self, member_id: MemberId, member: &MemberInfo) -> Peer {
@@ -74,6 +84,8 @@ pub(crate) struct Peer {
     timeout: Duration,
     /// The end of the last padded append that has succeeded.
     padding_time: Option<Instant>,
+    /// Is set for heartbeats. See [`Self::repeat_while_congested`].
+    repetition_interval: Option<Duration>,
 }
 
 impl Peer {
@@ -95,8 +107,24 @@ impl Peer {
     {
         let (sender_address, padding) = (self.own_address.clone(), Bytes::from_static(padding));
         let message = Addressed { member_id: self.member_id, sender_address, request, padding };
-        let response = self.channel.call(&message, timeout).await;
+        let response = tokio::select! {
+            biased;
+            response = self.channel.call_with_margin(&message, timeout) => response,
+            never = self.repeat_while_congested(&message) => match never {},
+        };
         response.map_err(|error| Unreachable::new(&error))?.map_err(|error| Unreachable::new(&error))
+    }
+
+    /// Sends copies of a heartbeat that waits in the network, because openraft sends the next only after its reply.
+    /// The follower would start an election once the round trip exceeds its timeout.
+    async fn repeat_while_congested(&self, message: &impl Method) -> Infallible {
+        let Some(interval) = self.repetition_interval else { return std::future::pending().await };
+        let mut _copy = None;
+        loop {
+            tokio::time::sleep(interval).await;
+            let is_congested = self.channel.find_congestion_margin().is_some_and(|margin| !margin.is_zero());
+            _copy = is_congested.then(|| self.channel.start_call(message, Payload::default()));
+        }
     }
 
     async fn send_snapshot(

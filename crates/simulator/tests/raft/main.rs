@@ -59,6 +59,22 @@ fn new_leader_takes_over_within_three_seconds_of_virtual_time() {
 }
 
 #[test]
+fn leader_behind_a_queue_refuses_no_write() {
+    run_seeds(&["raft: write waited for the lease"], |world| async move {
+        let service = Service::start(world, 5).await;
+        let leader = &service.machines[service.list_leader_first().await[0]];
+        let channel = create_endpoint(Role::Client).get_channel(&leader.get_address(), 0);
+        sleep(Duration::from_secs(1)).await;
+        // The last acknowledgement is between one and two delays old, and openraft's lease has 900 ms.
+        service.world.network.set_input_delay(&leader.name, Duration::from_millis(600));
+        for number in 1..30 {
+            sleep(number * Duration::from_millis(37)).await;
+            assert_eq!(channel.call(&InsertNumber(number.into()), PROGRESS_TIMEOUT).await, Ok(Ok(())));
+        }
+    });
+}
+
+#[test]
 fn leader_confirms_its_state_with_any_majority_and_never_without_one() {
     run_seeds(&[], |world| async move {
         let service = Service::start(world, 5).await;

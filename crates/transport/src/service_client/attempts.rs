@@ -33,8 +33,8 @@ pub(super) struct Progress {
     last_reply: Option<(String, Instant)>,
     /// The same for the queries of the members, which show only that the leader's process is reachable.
     pub last_query_reply: Option<(String, Instant)>,
-    /// The last value of [`crate::Channel::find_path_delay`]. It also applies to the members without a connection.
-    pub path_delay: Duration,
+    /// The last value of [`crate::Channel::find_congestion_margin`]. It also applies to the members without a connection.
+    pub congestion_margin: Duration,
 }
 
 impl Progress {
@@ -101,7 +101,8 @@ impl<'a, T, M: Method<Response = LeaderResponse<T>>> Attempts<'a, M> {
         });
         loop {
             let has_earlier_calls = self.client.progress.lock().reply_count < self.expected_reply_count;
-            if let Some(reply) = self.client.receive_reply(&mut call, &route.address, start_time + self.timeout).await {
+            let get_margin = || self.client.measure_congestion_margin(&route.address);
+            if let Some(reply) = call.receive_reply_before(start_time + self.timeout, get_margin).await {
                 return Ok(reply?.inspect(|_| self.record_reply(route.address)));
             }
             let reply_time = find_reply_time(&self.client.progress.lock().last_reply, &route.address);
