@@ -11,7 +11,7 @@ use epochfs_types::{FeatureVersion, SessionId};
 use futures::future::try_join_all;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::session_timer::SILENCE_RECORD_STEP;
+use super::session_timer::{SILENCE_RECORD_STEP, SessionTimer};
 use super::{Leader, RequestResult};
 use crate::state::{Change, Event, SessionPhase, Topic};
 
@@ -96,7 +96,12 @@ impl Leader {
             record_coverage("session: silence ended");
             self.notifier.silence_ended.notify_one();
             let topics = [Topic::Notifications(session_id)];
-            self.notifier.topics.wait_until(&topics, || (is_recorded() != Some(true)).then_some(())).await;
+            let wait_for_end =
+                || self.notifier.topics.wait_until(&topics, || (is_recorded() != Some(true)).then_some(()));
+            // The client does not repeat a held poll. Behind slow commits, its wait would be recorded as a new silence.
+            while timeout(SILENCE_RECORD_STEP, wait_for_end()).await.is_err() {
+                self.notifier.update_timer(session_id, SessionTimer::record_poll);
+            }
         }
     }
 
