@@ -15,7 +15,7 @@ I found these by reading the code, and changed them together. The request counts
 | Cause | Requests of the 128 ranks | Change |
 |---|---|---|
 | A rank looks its whole path up before the kernel locks the directory. That result expired 1 s after its query began. The first creates hold the lock for a few round trips, so all other results expired. Each rank then asked for the directory and the name under the lock, where nothing can be batched | 253 for attributes, 126 lookups | The lifetime starts when the result arrives. The missing name of a create stays valid for 60 s, because the commit checks it again |
-| A change must be proposed within 0.5 s. Each call started with that timeout, and doubled it after a refusal | Part of the 443 mutations | It starts at four recent round trips, up to 4 s |
+| A change must be proposed within 0.5 s. Each call started with that timeout, and doubled it after a refusal | Part of the 443 mutations | It started at four recent round trips, up to 4 s. That was [taken back](../bugs/killed-change-has-long-deadline.md) |
 | A mount defers creates only after it has seen its kernel check a new file, and that had to happen within 10 ms. On a busy machine, creates therefore kept the lock during their commits | Not measured | No time limit |
 | Four batches of mutations and four lookups in flight per mount are 48,000 messages in the leader's queue | Not measured alone | One of each from a round trip of 50 ms on |
 | After `stat` of the new directory, the first create recalls thousands of leases. For up to 0.5 s the leader refuses each create of a batch, and each was then sent alone | The simulator's `concurrent_creates_during_a_recall` | One create per directory waits at the leader. The others wait for it, and join a batch again |
