@@ -43,8 +43,8 @@ That replaces the excuse of an accept backlog. [The manual](../../docs/developer
 | Any delay of 100 ms stops the timeout of a failed link | Not built. On a busy machine, a failed link would then always take a minute. Short delays only scale the timeout |
 | Delays only scale the timeout | Failed in 8 of 8 seeds with an input queue of 4 s. New connections time out there, so some pings never pass. A delay of 1 s now counts as saturation |
 | A server that waits for its processors is slow only after 60 s | **A regression.** With two of 14 servers on one core beside 160 busy loops, a checkpoint took 62 and 51 s. Their exclusion had made it 14 and 12 s. Such a server now has the usual times at half the usual rates |
-| A server whose link is saturated is slow only after 60 s | **A regression,** found by a model tester. One link of 20 Mbit/s among 11 fast ones cost 60% of the writes. The rule now applies only in an overloaded pool, and in the 15 s after it |
-| Any answered ping shows that both servers have contact | The same tester made a server drop large incoming packets. Its own pings passed, and writes waited for 60 s. A ping now counts only while the other direction has no lasting failure |
+| A server whose link is saturated is slow only after 60 s | **A regression,** found by a model tester. One link of 20 Mbit/s among 11 fast ones cost 60% of the writes. The rule now applies only in an overloaded pool, and in the 15 s after it. In one run, that server was then excluded after 7 s, and again after its return |
+| Any answered ping shows that both servers have contact | The same tester made a server drop large incoming packets. Its own pings passed, and writes waited for 60 s. A ping now counts only while the other direction has no lasting failure. One run then took 23 s |
 | Only requests cause pings | In the simulator, 6 of 6 seeds missed the 16 s for a cut-off member. A saturated server now pings one random peer per second, and more after a failure |
 
 | Seconds until the exclusion, on 12 servers | Before | After |

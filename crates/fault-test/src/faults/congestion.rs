@@ -20,6 +20,9 @@ const FAST_QUEUE: &str = "noqueue";
 const FILE_BYTES: usize = 48 << 20;
 const PARTITION_CAUSE: &str = " is partitioned";
 
+/// Returns the path and the data of its file.
+type Writer = JoinHandle<Result<(PathBuf, Vec<u8>)>>;
+
 fn write_file(path: PathBuf, seed: u64) -> Result<(PathBuf, Vec<u8>)> {
     let (mut file, mut data) = (File::create(&path)?, vec![0; FILE_BYTES]);
     SmallRng::seed_from_u64(seed).fill_bytes(&mut data);
@@ -63,7 +66,7 @@ impl FaultInjector<'_> {
     }
 
     /// Starts to write one file through each mount.
-    fn start_checkpoint(&mut self, name: &str) -> Vec<JoinHandle<Result<(PathBuf, Vec<u8>)>>> {
+    fn start_checkpoint(&mut self, name: &str) -> Vec<Writer> {
         let start_writer = |mount: String| {
             let (path, seed) =
                 (self.cluster.get_directory(&mount).join(format!("{name}-{mount}")), self.generator.random());
@@ -73,7 +76,7 @@ impl FaultInjector<'_> {
     }
 }
 
-fn wait_for_writers<T>(writers: &[JoinHandle<T>]) -> Result<()> {
+fn wait_for_writers(writers: &[Writer]) -> Result<()> {
     retry_until_success(|| {
         ensure!(writers.iter().all(JoinHandle::is_finished), "the checkpoint does not finish");
         Ok(())
