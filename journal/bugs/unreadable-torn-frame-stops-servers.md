@@ -19,5 +19,9 @@ The position in the map service lags by a heartbeat, and is unavailable while th
 `frame_with_two_unreadable_copies_is_refused_without_a_change` still covers every synced frame.
 
 **Cost.** One buffered write of 12 bytes per frame and mirror, and one more open file. After a power loss the position can be outdated, so
-read errors in both copies of the last synced frames then pass as a torn write. More than 64 unreadable sectors are still refused, because
-they look like a failure of the whole disk. `frame_with_more_than_64_unreadable_sectors_is_dropped` shows that as an expected failure.
+read errors in both copies of the last synced frame then pass as a torn write.
+
+**Wrong guess.** The first version erased up to 64 unreadable sectors. A model tester lost 20 to 37 synced frames to temporary read errors that way, after a power
+loss and after a start of release 0.4.0, which both leave the position outdated. Sectors with room for a second frame are now refused.
+
+**Open.** A torn frame of over two sectors with an unreadable header therefore still stops the server: `long_unreadable_torn_frame_is_dropped`. `frame_with_more_than_64_unreadable_sectors_is_dropped` shows that as an expected failure.

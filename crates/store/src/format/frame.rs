@@ -259,7 +259,7 @@ impl FrameReader {
         }
         match self.find_hidden_frame_error()? {
             None => self.repair_file()?,
-            Some(error) if self.accepts_torn_frame => self.torn_frame_error = Some(error),
+            Some(error) if self.accepts_torn_frame && !self.may_hide_several_frames()? => self.torn_frame_error = Some(error),
             Some(error) => return Err(error),
         }
         Ok(None)
@@ -279,6 +279,14 @@ impl FrameReader {
             None => return Ok(None),
         };
         Ok(self.find_read_error(second_copy_offsets))
+    }
+
+    /// Returns whether a sector beyond the next frame is unreadable. Without its header, that frame counts as the shortest.
+    fn may_hide_several_frames(&mut self) -> Result<bool, StoreError> {
+        let frame_offset = self.file.offset;
+        let shortest_end_offset = round_to_sector(frame_offset) + 2 * SECTOR_BYTES;
+        let end_offset = self.read_header(frame_offset)?.map_or(shortest_end_offset, |header| header.get_offsets()[2]);
+        Ok(self.find_read_error(end_offset..u64::MAX).is_some())
     }
 
     /// Overwrites the unreadable sectors and the invalid copies. Every synced frame must have a valid copy.

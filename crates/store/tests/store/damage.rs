@@ -158,8 +158,27 @@ fn unreadable_frame_that_a_power_loss_has_torn_is_dropped() {
 }
 
 #[test]
+fn several_unreadable_frames_are_refused_beside_an_unreadable_position() {
+    run_simulation(0, async {
+        let (disk, store) = create_store(16 * MIB).await;
+        let name = "journal-0000000001";
+        let old_copy_count = find_copies(&read_file(&disk, name)).len();
+        for sequence in 1..3 {
+            put_durable_extent(&store, create_extent(sequence, sequence, 0..10)).unwrap();
+            store.sync_all().await.unwrap();
+        }
+        let failing_disk = disk.copy_after_power_loss(0);
+        failing_disk.make_unreadable("synced-position", 0).unwrap();
+        for offset in find_copies(&read_file(&disk, name)).split_off(old_copy_count) {
+            failing_disk.make_unreadable(name, (offset / SECTOR_BYTES) as u64).unwrap();
+        }
+        assert!(open_disk(&failing_disk).await.is_err());
+    });
+}
+
+#[test]
 #[should_panic(expected = "known issue")]
-fn frame_with_more_than_64_unreadable_sectors_is_dropped() {
+fn long_unreadable_torn_frame_is_dropped() {
     run_simulation(0, async {
         let disk = MemoryDisk::new("disk", 16 * MIB);
         let options = StoreOptions { journal_bytes: Some(2 * MIB), ..StoreOptions::default() };
