@@ -120,6 +120,12 @@ describes the present, and [known issues](../docs/users/known-issues.md) lists t
 - [A writer beside its readers](design/write-turns.md)
 - [Overload: what remains, and a plan](design/overload.md)
 - [One kind of reservation for the whole pool (not built)](design/pool-wide-reservations.md)
+- [Damped verdicts, and few epochs](design/damped-verdicts.md)
+- [Dead clients](design/dead-clients.md)
+- [Servers schedule their links](design/link-grants.md)
+- [Overload of the metadata service](design/metadata-overload.md)
+- [Opens of a file that thousands of ranks write](design/shared-opens.md)
+- [Saves of a shared file by each of 128 ranks](design/shared-saves.md)
 
 ## Bugs, by cause
 
@@ -147,6 +153,7 @@ describes the present, and [known issues](../docs/users/known-issues.md) lists t
 ## Single bugs
 
 - [`disk add` made a filled pool full (open before `upgrade finish`)](bugs/added-capacity-raises-the-reserve.md)
+- [An added disk got no copy of the index until the next write](bugs/added-disk-gets-no-index.md)
 - [A server forgot its added disks, and formatted itself](bugs/added-disks-forgotten.md)
 - [Writes into allocated or stored bytes got `EDQUOT`](bugs/allocated-writes-at-quota.md)
 - [An `RWF_APPEND` landed at the former end after another mount's truncation](bugs/append-after-delayed-write.md)
@@ -155,7 +162,9 @@ describes the present, and [known issues](../docs/users/known-issues.md) lists t
 - [A server's capacity ignored added disks](bugs/capacity-ignores-added-disks.md)
 - [Queries and commands misjudged their caller](bugs/commands-misjudge-their-caller.md)
 - [Two counts around a commit were wrong](bugs/commit-miscounts.md)
-- [Congestion replaces coded writes with three copies (open)](bugs/congestion-replicates-writes.md)
+- [The commit of hard-linked files stopped the metadata service](bugs/commit-of-hard-links.md)
+- [A metadata leader with a full link began to serve again and again](bugs/congested-leader-restarts.md)
+- [Congestion replaces coded writes with three copies](bugs/congestion-replicates-writes.md)
 - [`coding convert --wait` trusted an old policy](bugs/convert-wait-uses-old-policy.md)
 - [The test of the safeguard `CopyEvidence` passed only by chance](bugs/copy-evidence-detected-by-chance.md)
 - [A credit for a directory without a quota made members diverge, and could abort them all](bugs/credit-before-quota-diverges.md)
@@ -173,37 +182,47 @@ describes the present, and [known issues](../docs/users/known-issues.md) lists t
 - [An emptied map service accepted revoked credentials](bugs/empty-map-accepts-revoked-credentials.md)
 - [An empty server refused its second start](bugs/empty-server-refuses-second-start.md)
 - [An eviction released the allocation of an empty file](bugs/eviction-releases-allocation.md)
+- [A server that was short of descriptors exited at its first read](bugs/first-read-without-descriptors.md)
 - [A running former member made all mounts hang](bugs/former-member-cancels-long-poll.md)
 - [A former member made processes forget the current ones](bugs/former-member-hides-current-ones.md)
 - [A growing `fallocate` or truncation cleared valid pages, and could deadlock](bugs/growth-clears-pages.md)
 - [A library truncation that grew a file raced with another client's append](bugs/growth-under-returned-range-lease.md)
+- [A poll that waited for a slow commit evicted its running client](bugs/held-poll-evicts-client.md)
 - [The failure of an idle server's only disk was not detected](bugs/idle-only-disk-fails-unnoticed.md)
 - [A checkpoint that root had made immutable was removed](bugs/immutable-checkpoint-removed.md)
 - [Issued files contained the authority's private key](bugs/issued-files-contain-authority-key.md)
+- [A killed caller's change could take effect for 4 s](bugs/killed-change-has-long-deadline.md)
 - [After a killed `mount --replace`, saves waited for 30 s](bugs/killed-successor-blocks-saves.md)
 - [A disk that was mounted after the start was not read](bugs/late-disk-not-read.md)
 - [Readable fragments of late disks are reported as damaged (open)](bugs/late-disks-in-a-filled-pool.md)
+- [Each leader change restarted a dead mount's timeout](bugs/leader-change-restarts-timeout.md)
+- [A server replaced its store after a restore of an older map backup](bugs/map-restore-forgets-added-disks.md)
 - [`cp` and `tar --sparse` copied a mapped file as zeros](bugs/mapped-stores-copied-as-zeros.md)
 - [The metadata members diverged, and saved files vanished at a leader change](bugs/members-diverge-at-quota-removal.md)
-- [A metadata queue of over 4 s stops all progress (open)](bugs/metadata-queue-stops-progress.md)
+- [A metadata queue of over 4 s stopped all progress](bugs/metadata-queue-stops-progress.md)
 - [`discard-lost-data` destroyed intact files, and a restore returned zeros](bugs/missing-payloads-counted-as-loss.md)
 - [The move of a directory with a hard link took a file out of its quota](bugs/moved-link-leaves-quota.md)
+- [A new map leader approved a removal that left only a hung copy](bugs/new-map-leader-misses-stall.md)
+- [A replacement made `status` report missing fragments](bugs/new-primary-reports-missing-fragments.md)
 - [A write after `coding convert` was converted too](bugs/new-write-converted-by-old-request.md)
 - [No alert fired for a health that the metadata service lowered](bugs/no-alert-for-metadata-health.md)
 - [One user could exhaust the purge rules](bugs/one-user-exhausts-purge-rules.md)
 - [An open under a recalled `LeaseGuard` deadlocked its holder](bugs/open-under-guard-deadlocks.md)
 - [`locate --damaged` listed intact files as lost](bugs/outdated-corruption-report.md)
+- [A start without the current disk let an outdated one displace it](bugs/outdated-disk-displaces-current-disk.md)
+- [Overload excluded healthy servers, and kept changing the map](bugs/overload-excludes-healthy-servers.md)
 - [Overwrites of coded data got `ENOSPC` although they fitted](bugs/overwrites-get-enospc.md)
 - [An overwrite at a limit waited for the measurements of all quotas](bugs/overwrites-wait-for-measurements.md)
 - [At a quota's limit, calls on a partly stored page got `EDQUOT`](bugs/partial-pages-at-quota.md)
 - [`SIGKILL` and `pthread_cancel` did not end a preloaded `pwrite`](bugs/preloaded-write-ignores-signals.md)
 - [A purge removed files whose reads had changed no access time](bugs/purge-misses-reads.md)
 - [A purge trusted wall clocks](bugs/purge-trusts-wall-clocks.md)
-- [Puts that wait for two minutes become three copies (open)](bugs/put-queue-collapses.md)
+- [Puts that wait for two minutes become three copies](bugs/put-queue-collapses.md)
 - [A scripted move of all members disconnected running processes](bugs/quick-move-disconnects-processes.md)
 - [A read returned the first part of a write within one block](bugs/read-cuts-extending-write.md)
+- [One read error at a start destroyed a member's last commit](bugs/read-error-undoes-database-commit.md)
 - [Read errors at a start made members erase their journals](bugs/read-errors-erase-journals.md)
-- [Reads that wait for over 60 s are repeated (open)](bugs/read-queue-collapses.md)
+- [Reads that wait in a long queue are repeated](bugs/read-queue-collapses.md)
 - [Reading a checkpoint made its duration almost 0](bugs/read-resets-checkpoint-duration.md)
 - [Calls under a quota hung while another process kept writing](bugs/recalled-credits-starve-writers.md)
 - [The status page lost its checkpoints when the members restarted](bugs/recent-checkpoints-lost-at-restart.md)
@@ -217,6 +236,7 @@ describes the present, and [known issues](../docs/users/known-issues.md) lists t
 - [A repeated `Client::close` returned `Ok` after a lost write](bugs/repeated-client-close-hides-loss.md)
 - [`mount --replace` was refused beside continuous mapped stores](bugs/replacement-refused-beside-mapped-stores.md)
 - [`mount --replace` stalled a writer until its whole buffer was saved](bugs/replacement-stalls-writer.md)
+- [One mount that could not reach a grantor stopped all writers](bugs/replacement-waits-for-cut-off-mount.md)
 - [`mount --replace` deadlocked if it inherited a file of the mount](bugs/replacement-waits-for-own-descriptor.md)
 - [A rename that lowered the usage got `EDQUOT`](bugs/replacing-rename-gets-edquot.md)
 - [A requested conversion used up the repair reserve](bugs/requested-conversion-takes-reserve.md)
@@ -231,17 +251,25 @@ describes the present, and [known issues](../docs/users/known-issues.md) lists t
 - [A deleted, closed file kept its quota](bugs/retained-file-keeps-quota.md)
 - [The remains of a removed tree escaped their quotas](bugs/returned-tree-escapes-quota.md)
 - [A file that was rewritten after its node's failure was still refused](bugs/rewritten-file-is-refused.md)
+- [A saturated server's reports hide a link that drops large packets](bugs/saturated-server-hides-failed-link.md)
+- [A save at `SIGTERM` beside a paused mount is not announced (open)](bugs/save-at-sigterm-is-not-announced.md)
+- [Saves of a shared file waited for a dead mount (partly open)](bugs/saves-wait-for-dead-mount.md)
 - [The measurement of a scattered file ended after 2,048 records](bugs/scattered-file-measured-in-part.md)
 - [A page read makes a `sendfile` into a shared file return a short count (open)](bugs/sendfile-waits-for-own-page-read.md)
 - [A write cleared the setuid bit after its data, and root always kept it](bugs/set-id-bits-cleared-late.md)
+- [A shared checkpoint with 128 ranks per mount took 5.8 times the network's time](bugs/shared-checkpoint-of-many-ranks.md)
 - [A checkpoint that a quota had cut short replaced the good one](bugs/short-checkpoint-replaces-good-one.md)
 - [A short write prevents `mount --replace` while its descriptor stays open (open)](bugs/short-write-prevents-replacement.md)
+- [`SIGTERM` beside a paused mount left the session to time out](bugs/sigterm-beside-paused-mount.md)
 - [`SIGTERM` of a detached mount removed the newer mount at its path](bugs/sigterm-detaches-newer-mount.md)
 - [A mount that got `SIGTERM` discarded writes that had returned](bugs/sigterm-discards-returned-writes.md)
 - [After `SIGTERM` of a mount, a partial checkpoint was committed](bugs/sigterm-leaves-partial-checkpoint.md)
 - [`SIGTERM` saved nothing while a mapped file waited for a paused mount](bugs/sigterm-waits-for-mapped-file.md)
+- [Servers with equally slow disks were excluded in turn](bugs/slow-syncs-exclude-servers-in-turn.md)
+- [Small writes still congest the servers' links (open)](bugs/small-writes-congest-links.md)
 - [Two snapshots of a clean shutdown lost changes while two members were missing](bugs/snapshots-beside-two-missing-members.md)
 - [Overwritten and truncated bytes of a sparse file consumed quota](bugs/sparse-overwrites-consume-quota.md)
+- [A mount whose requests stalled blocked other mounts without a limit](bugs/stalled-requests-beside-renewals.md)
 - [Approvals counted hung servers that the detector did not exclude](bugs/stalled-servers-without-substitutes.md)
 - [The group counts of `status` include the copies of a stalled server that is not excluded (open)](bugs/status-counts-stalled-copies.md)
 - [An idle status page did not learn new members](bugs/status-page-misses-new-members.md)
@@ -253,9 +281,10 @@ describes the present, and [known issues](../docs/users/known-issues.md) lists t
 - [A refusal in a background task restarted the metadata leader without a log line](bugs/task-refusal-restarts-leader.md)
 - [Users removed what `rm -r` could not](bugs/tree-commands-exceed-rm.md)
 - [The trial of one backup deleted or converted data that another one needed](bugs/trial-restore-changes-data.md)
-- [After a large job dies, its files stay blocked for minutes (open)](bugs/trims-block-files-after-eviction.md)
+- [After a large job died, its files stayed blocked for minutes](bugs/trims-block-files-after-eviction.md)
 - [One apply did unbounded work for allocated pieces and nested quotas](bugs/unbounded-quota-and-piece-applies.md)
 - [An unreadable sector in the file `probe` excluded a healthy server](bugs/unreadable-probe-sector-excludes-server.md)
+- [An unreadable torn frame kept storage servers from starting](bugs/unreadable-torn-frame-stops-servers.md)
 - [An unreadable torn sector kept all members from starting](bugs/unreadable-torn-sector-stops-members.md)
 - [Hung servers and failed disks counted as copies](bugs/unusable-copies-counted.md)
 - [`upgrade finish` accepted metadata members that had diverged](bugs/upgrade-finish-accepts-diverged-members.md)
@@ -263,3 +292,4 @@ describes the present, and [known issues](../docs/users/known-issues.md) lists t
 - [`verify` counted repairs that were not stored](bugs/verify-counts-unstored-repairs.md)
 - [A waiting `mount --replace` kept closed files open](bugs/waiting-successor-keeps-files-open.md)
 - [Writes stored more than they reported](bugs/writes-exceed-their-count.md)
+- [After a metadata outage, a growing `FALLOC_FL_ZERO_RANGE` gives a reader `SIGBUS` (open)](bugs/zero-range-beside-size-fence.md)

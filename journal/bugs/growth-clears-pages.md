@@ -18,3 +18,6 @@ the change did nothing. Serving more reads beside the punch would have ended the
 **Tests.** `kernel_cache/test_growing_fallocate_waits_for_held_read.py`, and `growth_that_clears_other_mounts_data_is_detected` of the simulator.
 
 **Cost.** Two notifications of the kernel for each growing call.
+
+**Open.** With the fix, the scenario `growth_on_model_kernels` still reports wrong data in about 1 of 280 seeds. In the one that I read, a store just after a truncation
+was missing after a second truncation and two allocations on other clients. I do not know whether the product, the model or its checker is wrong. It has no expected-failure test.

@@ -113,7 +113,7 @@ After the last checkpoint, `status` reported missing fragments. I did not find o
 ## The third table
 
 After the [changes for congestion](congestion.md) and [for a slow leader](slow-leader.md), and before puts survived an epoch. The sizes are the same, but a client machine has 4 vCPUs instead of 8.
-[The manual](../../docs/operators/scale.md#300-servers-and-6000-mounts) has the times. I did not alternate with the previous build, so I cannot say whether these changes or the smaller machines made
+Plain TCP took 15.3 to 16.4 s, files 27 to 31 s, and slabs 30 and 47 s; 4 of 7 checkpoints with slabs or many ranks were stopped. I did not alternate with the previous build, so I cannot say whether these changes or the smaller machines made
 a quiet checkpoint slower than in the second table (1.7 to 2.0 times plain TCP, against 1.4).
 
 | | File per rank, three runs | Slabs, three runs | 32 ranks, first run |
@@ -136,6 +136,60 @@ a quiet checkpoint slower than in the second table (1.7 to 2.0 times plain TCP, 
 The records after the first replacement exceeded the size that I could copy, and I erased them before I noticed. From one client machine, I know that slabs took 29 s in a replacement and
 files 26 s, and that its own verifications of those and of the first replacement passed. After a new start of the cluster, which followed the test of 1,000 servers, everything was slower, and ranks started up
 to 11 s late; I did not find out why. The manual's replacement on new connections, its stopped slabs in a replacement, and its power loss are from then. A third replacement with files was cut short by my time limit.
+
+## The fourth table
+
+Commit `bd98fc88`, with [link grants](link-grants.md), damped verdicts, shared opens and [open metadata attempts](metadata-overload.md), but before the fix of the leader's restarts.
+The machines are those of the second table. A mount writes 24 MiB through a buffer of 16 MiB, or 16 and 0.5 MiB with 128 ranks. Each cell is one run, in this order,
+and release 0.4.0 ran afterwards on the same machines. The hosts withheld 5 to 14% of the time on average. **The limit is 18.9 s** (21.4 s beside the release), counted as above.
+
+| | File per rank | Slabs | Slabs, replacing 20 servers | Slabs, 128 ranks | 768,000 files |
+|---|---|---|---|---|---|
+| **Time; multiple of the limit** | **22.3; 1.2** | **37.0; 2.0** | **25.6; 1.4** | **32.3; 2.6** | **28.5** |
+| Release 0.4.0 | 36.0; 1.7 | 39.0; 1.8 | 50.5; 2.4 | Not run | Not run |
+| Files are open | 2.1 / 2.5 / 2.9 | 6.0 / 6.6 / 9.4 | 4.9 / 5.8 / 8.4 | 5.1 / 7.2 / 10.7 | 9.6 / 15.4 / 22.1 |
+| Writes have returned | 8.9 / 12.5 / 19.3 | 28.8 / 35.6 / 36.8 | 20.7 / 24.4 / 25.5 | 19.7 / 25.5 / 32.2 | 9.6 / 15.4 / 22.1 |
+| Files are closed | 15.3 / 20.5 / 22.3 | 31.4 / 35.9 / 37.0 | 22.0 / 24.9 / 25.6 | 19.7 / 25.5 / 32.3 | 19.8 / 21.0 / 28.5 |
+| Long tail | 1.8 | 1.1 | 0.8 | 6.8 | 7.5 |
+| `open` | 1.8 s / 2.5 s | 5.6 s / 7.2 s | 3.9 s / 6.3 s | 4.4 s / 8.6 s | 8.6 s / 16 s |
+| `write` | 52 ms / 7 s | 61 ms / 11 s | 65 ms / 5.2 s | 3.1 s / 18 s | 2 ms / 61 ms |
+| `fsync` and `close` | 6.8 s / 19 s | 4 s / 26 s | 4.4 s / 14 s | 0.7 s / 18 s | 5.8 s / 12 s |
+| The ranks' waiting, in those three | 14; 26; 59% | 17; 58; 25% | 20; 59; 21% | 25; 57; 18% | 58; 0; 42% |
+| Client cores up to 90%: mounts; withheld; idle | 7; 11; 76% | 10; 10; 72% | 11; 9; 71% | 12; 13; 64% | 18; 10; 66% |
+| Server cores up to 90%: servers; withheld; idle | 12; 10; 61% | 19; 12; 50% | 22; 7; 49% | 22; 14; 41% | 17; 9; 60% |
+| Disk busy: median server machine; busiest | 21; 84% | 37; 58% | 41; 57% | 53; 68% | 28; 45% |
+| Puts; writes and commits, in thousands | 362; 36 | 1,734; 394 | 1,529; 349 | 1,116; 585 | 0; 768 |
+| New connections, in thousands | 471 | 1,360 | | 305 | 596 |
+| Epochs; those of the release | 0; 176 | 0; 143 | 5; 206 | 0 | 0 |
+| Coded bytes; those of the release | 100; 85% | 98; 92% | 99; 83% | 92% | |
+| Bytes sent again; those of the release | 0.6; 5.9% | 0.6; 4.0% | 1.4; 6.1% | 0.6% | 0% |
+
+The files and the slabs of the replacement were read back without a wrong byte. The last mounts were mostly on machines with a quarter to a half of their time withheld.
+The quiet slabs were the first to use a connection to nearly every server, so they are no baseline for the replacement.
+
+On 60 servers and 1,200 mounts, commit `86121c3c` and then the release ran once each, with the default buffer. Plain TCP took 7.9 and 6.6 s.
+
+| Seconds: half / 90% / the last | `86121c3c` | Release 0.4.0 |
+|---|---|---|
+| Files on new connections | 6.3 / 7.7 / 9.7 | 5.4 / 6.0 / 8.4 |
+| Files | 4.6 / 5.8 / 7.6 | 6.0 / 6.7 / 12.2, with a start up to 2 s late |
+| Their read | 3.2 / 3.8 / 8.3 | 2.9 / 7.0 / 14.4 |
+| Slabs | 7.5 / 8.0 / 8.1 | 6.9 / 8.0 / 9.4 |
+| Slabs, 128 ranks | 6.5 / 8.2 / 9.6 | 22.7 / 30.3 / 30.9 |
+| Their read | 3.6 / 4.3 / 7.0 | 2.2 / 3.7 / 7.8 |
+| 153,600 files | 3.9 / 4.4 / 6.6 | 2.8 / 7.9 / 8.9 |
+| Files, replacing 4 servers; epochs; the rest of the drain | 5.0 / 5.4 / 7.9; 3; 8.4 | 6.4 / 7.0 / 9.2; 19; 3.3 |
+| Files at 200 Mbit/s, where plain TCP takes 23.6 / 26.1 / 39.5 | 27.3 / 30.4 / 45.1; no epoch, all coded, 6.8% sent again | Not run |
+| Their read | 23.3 / 25.2 / 35.1; 1.19 times the bytes, 9 false link failures | Not run |
+
+### What stands in the way
+
+| Obstacle | Measurement |
+|---|---|
+| Short puts. Slabs are cut at the ranks' boundaries | They need 4.8 times the puts and 11 times the commits of files, and the servers' cores and disks are about twice as busy |
+| New connections, each with a handshake and a round trip for its grant | The first slabs opened 1.36 million, and took 37 s; the next took 26 s despite a replacement. On 60 servers, a first checkpoint is 15% slower than the release's |
+| One metadata leader | The 12,000 opens of a checkpoint take 2 to 6 s. With 768,000 files, its busiest thread is 56% busy and the median `mutate` takes 2 s; [its applies alone need 7.7 s](metadata-overload.md) |
+| Appends and restart reads on one machine | Not worked on. Appends ran at 721 to 788 per second, and at 755 to 789 in the release, in three alternating runs |
 
 ## Growth from 12 to 48 servers
 

@@ -58,6 +58,7 @@ pub const SAFEGUARDS: &[Safeguard] = &[
     Safeguard::DropBeforeChange,
     Safeguard::UnchangedKernelSize,
     Safeguard::ReplyStamp,
+    Safeguard::RaiseBeforeGrowth,
     Safeguard::SizeFence,
     Safeguard::NullRead,
     Safeguard::WatchRecall,

@@ -259,7 +259,9 @@ impl FrameReader {
         }
         match self.find_hidden_frame_error()? {
             None => self.repair_file()?,
-            Some(error) if self.accepts_torn_frame && !self.may_hide_several_frames()? => self.torn_frame_error = Some(error),
+            Some(error) if self.accepts_torn_frame && !self.may_hide_several_frames()? => {
+                self.torn_frame_error = Some(error)
+            }
             Some(error) => return Err(error),
         }
         Ok(None)
