@@ -209,6 +209,7 @@ describes the present, and [known issues](../docs/users/known-issues.md) lists t
 - [One user could exhaust the purge rules](bugs/one-user-exhausts-purge-rules.md)
 - [An open under a recalled `LeaseGuard` deadlocked its holder](bugs/open-under-guard-deadlocks.md)
 - [`locate --damaged` listed intact files as lost](bugs/outdated-corruption-report.md)
+- [An outdated disk displaces a late one if the map service lacks the server's position (open)](bugs/outdated-disk-after-map-outage.md)
 - [A start without the current disk let an outdated one displace it](bugs/outdated-disk-displaces-current-disk.md)
 - [Overload excluded healthy servers, and kept changing the map](bugs/overload-excludes-healthy-servers.md)
 - [Overwrites of coded data got `ENOSPC` although they fitted](bugs/overwrites-get-enospc.md)
