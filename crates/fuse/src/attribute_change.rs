@@ -152,10 +152,8 @@ impl MountState {
             return file.sync_size_change().await;
         }
         // An open can wait for a recall, which waits for this truncation if there are dirty pages.
-        let is_suitable = |file: &OpenFile| {
-            file.is_writable() && file.get_file().is_active() && file.get_inode().kernel_file.has_exclusive_lease()
-        };
-        if let Some(file) = self.files.find_file(*inode_id, is_suitable) {
+        let file = self.files.find_file(*inode_id, |file| file.is_writable() && file.get_file().is_active());
+        if let Some(file) = file.filter(|file| file.get_inode().kernel_file.has_exclusive_lease()) {
             caller.check_mode(client, &client.get_attributes(*inode_id).await?, WRITE_ACCESS).await?;
             return set_size(file.get_file()).await;
         }

@@ -52,20 +52,24 @@ pub struct QueryStart {
     pub time: Instant,
     /// See [`crate::path_prefetch::PathPrefetcher::get_name_version`].
     pub name_version: u64,
+    /// See [`crate::kernel_permissions::KernelPermissions::may_repeat_reply`].
+    pub permission_change_count: u64,
 }
+
+pub type QueryResult = (QueryStart, PromptAttributes);
 
 struct ThreadState {
     update_time: Instant,
     waiting_open: Option<WaitingOpen>,
     /// The open that has looked up a file, with the reply.
-    found_file: Option<(SystemCall, PromptAttributes)>,
+    found_file: Option<(SystemCall, QueryResult)>,
 }
 
 #[derive(Default)]
 pub struct ConcurrentOpens {
     threads: Mutex<FxHashMap<u32, ThreadState>>,
     /// The result of the last query of each entry, if that is a file with writers.
-    replies: Mutex<FxHashMap<EntryName, (QueryStart, PromptAttributes)>>,
+    replies: Mutex<FxHashMap<EntryName, QueryResult>>,
 }
 
 /// The kernel's link count of a file with several names is ordered by the time of each query.
@@ -84,17 +88,17 @@ impl ConcurrentOpens {
         self.insert_thread(thread_id, Some(open), None);
     }
 
-    /// Records that `call` has got `reply` to a lookup. The kernel repeats that lookup if it had another inode at the name.
-    pub fn record_lookup(&self, thread_id: u32, call: SystemCall, open: Option<WaitingOpen>, reply: PromptAttributes) {
-        if call.is_open() && is_shareable(reply) {
-            self.insert_thread(thread_id, open.filter(|open| open.directory_name.is_some()), Some((call, reply)));
+    /// Records that `call` has got `result` for a lookup. The kernel repeats that lookup if it had another inode at the name.
+    pub fn record_lookup(&self, thread_id: u32, call: SystemCall, open: Option<WaitingOpen>, result: QueryResult) {
+        if is_shareable(result.1) {
+            self.insert_thread(thread_id, open.filter(|open| open.directory_name.is_some()), Some((call, result)));
         }
     }
 
     /// Returns the open of `thread_id` that has looked up `inode_id`, with the reply that it has got.
-    pub fn take_found_file(&self, thread_id: u32, inode_id: InodeId) -> Option<(SystemCall, PromptAttributes)> {
+    pub fn take_found_file(&self, thread_id: u32, inode_id: InodeId) -> Option<(SystemCall, QueryResult)> {
         let mut threads = self.threads.lock();
-        threads.get(&thread_id)?.found_file.filter(|(_, reply)| reply.get_attributes().inode_id == inode_id)?;
+        threads.get(&thread_id)?.found_file.filter(|(_, (_, reply))| reply.get_attributes().inode_id == inode_id)?;
         threads.remove(&thread_id)?.found_file
     }
 
@@ -116,16 +120,16 @@ impl ConcurrentOpens {
     }
 
     /// Returns the reply to a query of `entry` that has started after `open`, and after this mount's last change of it.
-    pub fn find_reply(&self, open: &WaitingOpen, entry: &EntryName, name_version: u64) -> Option<PromptAttributes> {
+    pub fn find_reply(&self, open: &WaitingOpen, entry: &EntryName, name_version: u64) -> Option<QueryResult> {
         let (start, reply) = *self.replies.lock().get(entry)?;
-        (start.time > open.start_time && start.name_version == name_version).then_some(reply)
+        (start.time > open.start_time && start.name_version == name_version).then_some((start, reply))
     }
 
     fn insert_thread(
         &self,
         thread_id: u32,
         waiting_open: Option<WaitingOpen>,
-        found_file: Option<(SystemCall, PromptAttributes)>,
+        found_file: Option<(SystemCall, QueryResult)>,
     ) {
         let mut threads = self.threads.lock();
         if threads.len() >= CLEANUP_ENTRY_COUNT.max(threads.capacity()) {
@@ -171,7 +175,11 @@ mod tests {
         let (opens, entry, start_time) = (ConcurrentOpens::default(), build_entry("file"), Instant::now());
         let open = build_open(&build_call("job/file"), start_time);
         let is_shared = |seconds, name_version, attributes: Option<Attributes>| {
-            let start = QueryStart { time: start_time + Duration::from_secs(seconds), name_version };
+            let start = QueryStart {
+                time: start_time + Duration::from_secs(seconds),
+                name_version,
+                permission_change_count: 0,
+            };
             opens.record_reply(&entry, start, attributes.map(PromptAttributes::Current));
             opens.find_reply(&open, &entry, 1).is_some()
         };
@@ -198,7 +206,8 @@ mod tests {
         let opens = ConcurrentOpens::default();
         for has_earlier_lookup in [false, true] {
             let open = WaitingOpen { directory_name: has_earlier_lookup.then(|| "job".into()), ..open.clone() };
-            opens.record_lookup(THREAD_ID, call.system_call, Some(open), PromptAttributes::Current(FILE));
+            let start = QueryStart { time: start_time, name_version: 0, permission_change_count: 0 };
+            opens.record_lookup(THREAD_ID, call.system_call, Some(open), (start, PromptAttributes::Current(FILE)));
             assert_eq!(opens.take_waiting_open(THREAD_ID).is_some(), has_earlier_lookup);
             assert!(opens.take_found_file(THREAD_ID, FILE.inode_id).is_none());
         }

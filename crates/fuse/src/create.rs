@@ -69,8 +69,8 @@ impl MountState {
             }
             // The other client may delete the name again.
             let result = match self.lookup_for_opens(&EntryName { parent_id, name: name.clone() }).await {
-                Ok(PromptAttributes::Committed(file)) => self.client.get_attributes_for_open(file.inode_id).await,
-                result => result.map(PromptAttributes::get_attributes),
+                Ok((_, PromptAttributes::Committed(file))) => self.client.get_attributes_for_open(file.inode_id).await,
+                result => result.map(|(_, reply)| reply.get_attributes()),
             };
             let attributes = match result {
                 Err(error) if matches!(error.get_errno(), libc::ENOENT | libc::ESTALE) => continue,

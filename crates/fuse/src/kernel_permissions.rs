@@ -6,9 +6,10 @@
 mod adoption;
 
 use std::collections::hash_map::Entry;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::SystemTime;
 
-use epochfs_client::metadata::{AclId, AclIds, Permissions};
+use epochfs_client::metadata::{AclId, AclIds, Attributes, Permissions};
 use fuser::{FileAttr, INodeNo, Request};
 use parking_lot::{Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
@@ -74,11 +75,12 @@ impl InodePermissions {
         }
     }
 
+    /// Returns whether the permissions have changed.
     fn record_reply(
         &mut self,
         KernelAttributes { attributes, acl_ids, .. }: &KernelAttributes,
         sets_permissions: bool,
-    ) {
+    ) -> bool {
         let (previous, permissions) = (self.permissions, get_permissions(attributes));
         let acl_ids = acl_ids.unwrap_or(self.acl_ids);
         let has_changed = (permissions, acl_ids.access) != (previous, self.acl_ids.access);
@@ -95,13 +97,16 @@ impl InodePermissions {
         }
         self.change_count += u64::from(has_changed);
         (self.permissions, self.change_time) = (permissions, self.change_time.max(attributes.ctime));
+        has_changed
     }
 }
 
 pub type PermissionTable = TrackedTable<INodeNo, InodePermissions>;
 
 /// Each `record_` method must be called before its reply is sent.
-pub struct KernelPermissions(Mutex<PermissionTable>);
+///
+/// The counter rises with each change of any inode's permissions, while the table is locked.
+pub struct KernelPermissions(Mutex<PermissionTable>, AtomicU64);
 
 impl Default for KernelPermissions {
     fn default() -> Self {
@@ -109,7 +114,7 @@ impl Default for KernelPermissions {
             InodePermissions { lookup_count: 1, ..InodePermissions::new(INITIAL_PERMISSIONS, Adoption::Pending) };
         let mut table = PermissionTable::default();
         table.entry(INodeNo::ROOT).insert_entry(root);
-        Self(Mutex::new(table))
+        Self(Mutex::new(table), AtomicU64::new(0))
     }
 }
 
@@ -129,7 +134,7 @@ impl KernelPermissions {
         let first_reply = InodePermissions { acl_ids: reply.acl_ids.unwrap_or_default(), ..first_reply };
         let inode = inodes.entry(reply.attributes.ino).or_insert(first_reply);
         inode.lookup_count += 1;
-        inode.record_reply(reply, false);
+        self.1.fetch_add(inode.record_reply(reply, false).into(), Ordering::Relaxed);
     }
 
     /// Records the reply to the lookup of an alias, whose attributes the kernel ignores.
@@ -141,7 +146,7 @@ impl KernelPermissions {
     /// Records the reply to a `GETATTR` or a `SETATTR`. `sets_permissions` is true if the latter sets the owner or mode.
     pub fn record_attributes(&self, reply: &KernelAttributes, sets_permissions: bool) {
         if let Some(inode) = self.0.lock().get_mut(&reply.attributes.ino) {
-            inode.record_reply(reply, sets_permissions);
+            self.1.fetch_add(inode.record_reply(reply, sets_permissions).into(), Ordering::Relaxed);
         }
     }
 
@@ -155,6 +160,23 @@ impl KernelPermissions {
             }
         }
         false
+    }
+
+    pub fn get_change_count(&self) -> u64 {
+        self.1.load(Ordering::Relaxed)
+    }
+
+    /// Returns whether `attributes`, whose query has started at `change_count`, can replace no newer permissions.
+    ///
+    /// The kernel orders replies by the times of its requests, so it takes the result of an earlier query for the newest.
+    /// That also makes it discard a concurrent reply with a new mode, which the mount repeats only until an adoption fails.
+    pub fn may_repeat_reply(&self, attributes: &Attributes, change_count: u64) -> bool {
+        let inodes = self.0.lock();
+        let is_same = |inode: &InodePermissions| {
+            (inode.permissions, inode.acl_ids) == (attributes.get_permissions(), attributes.acl_ids)
+                && inode.adoption != Adoption::Failed
+        };
+        self.get_change_count() == change_count && inodes.get(&INodeNo(attributes.inode_id.0)).is_none_or(is_same)
     }
 
     pub fn find_permissions(&self, inode: INodeNo) -> Option<Permissions> {

@@ -8,7 +8,7 @@ use epochfs_client::metadata::{Attributes, EntryName, FileType, InodeId, Metadat
 use fuser::{Errno, FileAttr, INodeNo};
 
 use crate::caller::{Caller, PathCall, SystemCall};
-use crate::concurrent_opens::{QueryStart, WaitingOpen};
+use crate::concurrent_opens::{QueryResult, QueryStart, WaitingOpen};
 use crate::convert_error;
 use crate::kernel_inodes::convert_deleted_directory;
 use crate::kernel_nodes::NodeEntry;
@@ -122,13 +122,16 @@ impl MountState {
             Some(Some(attributes)) if self.files.find_inode(attributes.inode_id).is_none() => {
                 PromptAttributes::Current(attributes)
             }
-            _ => match open.as_ref().and_then(|open| self.find_shared_reply(open, entry)) {
-                Some(reply) => reply,
-                None if is_open => self.lookup_for_opens(entry).await?,
-                None => self.client.lookup_promptly(parent_id, name).await?,
-            },
+            _ if let Some(system_call) = system_call.filter(|_| is_open) => {
+                let result = match open.as_ref().and_then(|open| self.find_shared_reply(open, entry)) {
+                    Some(result) => result,
+                    None => self.lookup_for_opens(entry).await?,
+                };
+                self.concurrent_opens.record_lookup(thread_id, system_call, open, result);
+                result.1
+            }
+            _ => self.client.lookup_promptly(parent_id, name).await?,
         };
-        system_call.inspect(|call| self.concurrent_opens.record_lookup(thread_id, *call, open, reply));
         let attributes = match reply {
             PromptAttributes::Current(attributes) => attributes,
             // The permission check of `link` holds the lock of the new entry's directory.
@@ -163,30 +166,40 @@ impl MountState {
     }
 
     /// Looks `entry` up for an open, and offers the result to the other opens that have started before.
-    pub async fn lookup_for_opens(&self, entry: &EntryName) -> Result<PromptAttributes, Error> {
-        let start = QueryStart { time: Instant::now(), name_version: self.paths.get_name_version(&entry.name) };
+    pub async fn lookup_for_opens(&self, entry: &EntryName) -> Result<QueryResult, Error> {
+        let start = QueryStart {
+            time: Instant::now(),
+            name_version: self.paths.get_name_version(&entry.name),
+            permission_change_count: self.kernel_permissions.get_change_count(),
+        };
         let result = self.client.lookup_for_open(entry.parent_id, &entry.name).await;
         self.concurrent_opens.record_reply(entry, start, result.as_ref().ok().copied());
-        result
+        Ok((start, result?))
     }
 
-    fn find_shared_reply(&self, open: &WaitingOpen, entry: &EntryName) -> Option<PromptAttributes> {
-        let reply = self.concurrent_opens.find_reply(open, entry, self.paths.get_name_version(&entry.name))?;
-        Some(match reply {
-            PromptAttributes::Current(attributes) => PromptAttributes::Current(self.add_known_size(attributes)),
-            reply => reply,
+    fn may_repeat_result(&self, (start, reply): &QueryResult) -> bool {
+        self.kernel_permissions.may_repeat_reply(&reply.get_attributes(), start.permission_change_count)
+    }
+
+    fn find_shared_reply(&self, open: &WaitingOpen, entry: &EntryName) -> Option<QueryResult> {
+        let result = self.concurrent_opens.find_reply(open, entry, self.paths.get_name_version(&entry.name));
+        Some(match result.filter(|result| self.may_repeat_result(result))? {
+            (start, PromptAttributes::Current(file)) => (start, PromptAttributes::Current(self.add_known_size(file))),
+            result => result,
         })
     }
 
     /// Returns the attributes of a file with writers, if the open of `thread_id` has looked it up and now checks them.
     pub async fn query_opened_file(&self, inode_id: InodeId, thread_id: u32) -> Option<Result<Attributes, Error>> {
-        let (call, reply) = self.concurrent_opens.take_found_file(thread_id, inode_id)?;
+        let (call, result) = self.concurrent_opens.take_found_file(thread_id, inode_id)?;
         self.inspector.find_system_call(thread_id).filter(|current_call| *current_call == call)?;
         // The kernel's size of an open file follows the client library, which may have opened it after the query.
         let kernel_size = self.kernel_files.find_file(inode_id).map_or(0, |file| file.get_lower_bound());
         let has_size = |size| self.files.find_known_size(inode_id).is_none_or(|known| known.max(kernel_size) >= size);
-        Some(match reply {
-            PromptAttributes::Current(attributes) if has_size(attributes.size) => Ok(self.add_known_size(attributes)),
+        Some(match result.1 {
+            PromptAttributes::Current(attributes) if has_size(attributes.size) && self.may_repeat_result(&result) => {
+                Ok(self.add_known_size(attributes))
+            }
             _ => self.client.get_attributes_for_open(inode_id).await,
         })
     }
