@@ -34,7 +34,7 @@ def test_first_reboot_with_a_late_disk():
         os.mkdir(directory)
         mount_small_file_system(directory, 256 * MIB)
         run_epochfs("disk", "add", name, directory)
-        wait_until(lambda: get_disk(name, directory)["has_index"], 60, "the mirror of the index")
+        wait_until(lambda disk=(name, directory): get_disk(*disk)["has_index"], 60, "the mirror of the index")
     old_names = write_files(4, prefix="old")
     time.sleep(3)
     map_names = list_names("map")
