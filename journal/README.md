@@ -259,6 +259,7 @@ describes the present, and [known issues](../docs/users/known-issues.md) lists t
 - [A page read makes a `sendfile` into a shared file return a short count (open)](bugs/sendfile-waits-for-own-page-read.md)
 - [A write cleared the setuid bit after its data, and root always kept it](bugs/set-id-bits-cleared-late.md)
 - [A shared checkpoint with 128 ranks per mount took 5.8 times the network's time](bugs/shared-checkpoint-of-many-ranks.md)
+- [A shared reply gave the kernel an old mode](bugs/shared-reply-restores-old-mode.md)
 - [A checkpoint that a quota had cut short replaced the good one](bugs/short-checkpoint-replaces-good-one.md)
 - [A short write prevents `mount --replace` while its descriptor stays open (open)](bugs/short-write-prevents-replacement.md)
 - [`SIGTERM` beside a paused mount left the session to time out](bugs/sigterm-beside-paused-mount.md)
@@ -283,6 +284,7 @@ describes the present, and [known issues](../docs/users/known-issues.md) lists t
 - [Users removed what `rm -r` could not](bugs/tree-commands-exceed-rm.md)
 - [The trial of one backup deleted or converted data that another one needed](bugs/trial-restore-changes-data.md)
 - [After a large job died, its files stayed blocked for minutes](bugs/trims-block-files-after-eviction.md)
+- [A truncation by path stopped the mount beside opens of the file](bugs/truncation-beside-opens-deadlocks.md)
 - [One apply did unbounded work for allocated pieces and nested quotas](bugs/unbounded-quota-and-piece-applies.md)
 - [An unreadable sector in the file `probe` excluded a healthy server](bugs/unreadable-probe-sector-excludes-server.md)
 - [An unreadable torn frame kept storage servers from starting](bugs/unreadable-torn-frame-stops-servers.md)
