@@ -184,6 +184,44 @@ fn cancelled_change_keeps_a_later_change_of_another_client() {
 }
 
 #[test]
+fn slow_round_trips_do_not_lengthen_the_deadline_of_a_change() {
+    /// Runs `call`, holds its first large request for a second, and returns the number of its large requests.
+    async fn count_requests(holds: &mut mpsc::UnboundedReceiver<oneshot::Sender<()>>, call: impl Future) -> u32 {
+        let mut request_count = 0;
+        let release_requests = async {
+            while let Some(_hold) = holds.recv().await {
+                request_count += 1;
+                tokio::time::sleep(Duration::from_secs((request_count == 1).into())).await;
+            }
+        };
+        tokio::select! {
+            _ = call => {}
+            () = release_requests => {}
+        }
+        request_count
+    }
+    run_with_cluster(async |cluster| {
+        let listener = epochfs_runtime::listen("127.0.0.1:0").await.unwrap();
+        let metadata_addresses = vec![listener.get_local_address().unwrap()];
+        let (sender, mut holds) = mpsc::unbounded_channel();
+        let _proxy = spawn_owned(run_proxy(listener, cluster.options.metadata_addresses[0].clone(), sender));
+        let options = ClientOptions { metadata_addresses, ..cluster.options.clone() };
+        // After a redirect or a timeout, a client uses the member's own address, and the proxy sees no repetition.
+        for _ in 0..ROUND_COUNT {
+            let client = cluster.connect_with_options(options.clone()).await;
+            for letter in *b"abc" {
+                count_requests(&mut holds, client.lookup_path(InodeId::ROOT, vec![vec![letter; 250]; 20])).await;
+            }
+            let change = client.set_xattr(InodeId::ROOT, b"user.name", vec![1; LARGE_REQUEST_BYTES], None);
+            if count_requests(&mut holds, change.map(Result::unwrap)).await > 1 {
+                return;
+            }
+        }
+        panic!("the leader accepted each change that was a second old");
+    });
+}
+
+#[test]
 fn cancelled_shared_write_keeps_a_later_write_of_another_client() {
     run_with_cluster(async |cluster| {
         let [file, other_file] = &open_on_new_clients(cluster, 2).await[..] else { unreachable!() };
