@@ -7,6 +7,7 @@ length, a queue therefore never drains. On 67 machines whose servers had links o
 200 s, where plain TCP needed 39 s. It changed the map 2,488 times without any fault.
 
 This page has the analysis and the plan. [Link grants](link-grants.md) describe what was built for reads and writes: steps 1 to 4 below.
+Steps 5 and 6 are built too, except that renewals still find the leader separately; see [metadata overload](metadata-overload.md). The rest of this page describes the state before them.
 
 ## What is done
 

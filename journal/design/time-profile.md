@@ -182,6 +182,17 @@ On 60 servers and 1,200 mounts, commit `86121c3c` and then the release ran once 
 | Files at 200 Mbit/s, where plain TCP takes 23.6 / 26.1 / 39.5 | 27.3 / 30.4 / 45.1; no epoch, all coded, 6.8% sent again | Not run |
 | Their read | 23.3 / 25.2 / 35.1; 1.19 times the bytes, 9 false link failures | Not run |
 
+On one machine, commit `27d465f5` alternated three times with the first version and, on another and busier machine, with the release (`benchmarks/compare_checkpoints.py`).
+
+| MiB/s: minimum / median / maximum | `27d465f5` | `122a1c8` | `27d465f5` | Release 0.4.0 |
+|---|---|---|---|---|
+| Files | 4,476 / 4,496 / 4,686 | 1,059 / 2,676 / 2,709 | 3,800 / 4,545 / 4,581 | 3,727 / 3,733 / 4,091 |
+| Their read | 5,093 / 5,166 / 5,697 | 5,741 / 6,012 / 6,618 | 5,127 / 5,189 / 6,113 | 4,761 / 5,026 / 5,475 |
+| Slabs | 1,560 / 1,583 / 1,646 | 567 / 815 / 818 | 1,304 / 1,578 / 1,623 | 1,329 / 1,377 / 1,540 |
+| Their read | 2,476 / 2,508 / 2,548 | 730 / 2,212 / 2,352 | 2,255 / 2,629 / 2,631 | 1,400 / 1,558 / 1,762 |
+
+The host delayed the release's runs more than those of the new commit, so the last two columns show no slowdown, but no reliable gain.
+
 ### What stands in the way
 
 | Obstacle | Measurement |
@@ -189,7 +200,7 @@ On 60 servers and 1,200 mounts, commit `86121c3c` and then the release ran once 
 | Short puts. Slabs are cut at the ranks' boundaries | They need 4.8 times the puts and 11 times the commits of files, and the servers' cores and disks are about twice as busy |
 | New connections, each with a handshake and a round trip for its grant | The first slabs opened 1.36 million, and took 37 s; the next took 26 s despite a replacement. On 60 servers, a first checkpoint is 15% slower than the release's |
 | One metadata leader | The 12,000 opens of a checkpoint take 2 to 6 s. With 768,000 files, its busiest thread is 56% busy and the median `mutate` takes 2 s; [its applies alone need 7.7 s](metadata-overload.md) |
-| Appends and restart reads on one machine | Not worked on. Appends ran at 721 to 788 per second, and at 755 to 789 in the release, in three alternating runs |
+| Appends and restart reads on one machine | Not worked on. The read of files has 0.86 times the rate of `122a1c8`. Appends ran at 613 to 851 per second, and at 546 to 776 in the release |
 
 ## Growth from 12 to 48 servers
 
