@@ -267,6 +267,7 @@ describes the present, and [known issues](../docs/users/known-issues.md) lists t
 - [A mount that got `SIGTERM` discarded writes that had returned](bugs/sigterm-discards-returned-writes.md)
 - [After `SIGTERM` of a mount, a partial checkpoint was committed](bugs/sigterm-leaves-partial-checkpoint.md)
 - [`SIGTERM` saved nothing while a mapped file waited for a paused mount](bugs/sigterm-waits-for-mapped-file.md)
+- [Reads stay on slow connections, which pass as an overload (open)](bugs/slow-connections-pass-as-overload.md)
 - [Servers with equally slow disks were excluded in turn](bugs/slow-syncs-exclude-servers-in-turn.md)
 - [Small writes still congest the servers' links (open)](bugs/small-writes-congest-links.md)
 - [Two snapshots of a clean shutdown lost changes while two members were missing](bugs/snapshots-beside-two-missing-members.md)

@@ -1,0 +1,11 @@
+# Reads stay on slow connections, which pass as an overload (open)
+
+**Found by** a run of the whole test suite. It is a regression of the [link grants](../design/link-grants.md).
+
+**Symptom.** All of a mount's connections slow down to 200 KiB/s. A read of 64 MiB did not end within 40 s in 6 of 10 runs; before the grants, all 10 did. No data is lost.
+
+**Cause,** from the code. `monitor_read` replaces a connection only if the server reports no queue, and the pool's load does not explain the wait. Equally slow connections meet neither condition.
+
+The grants stay, because the collapse that they prevent is worse.
+
+**Test.** `servers/test_reads_stay_on_slow_connection.py`, unchanged, as an expected failure.
