@@ -4,7 +4,9 @@
 
 **Symptom.** All of a mount's connections slow down to 200 KiB/s. A read of 64 MiB did not end within 40 s in 6 of 10 runs; before the grants, all 10 did. No data is lost.
 
-**Cause,** from the code. `monitor_read` replaces a connection only if the server reports no queue, and the pool's load does not explain the wait. Equally slow connections meet neither condition.
+**Cause.** `monitor_read` now replaces a connection only if `try_bypass_server` permits it. Equally slow connections look like a busy pool, so each replacement needs the retry budget, which hedges share.
+
+**Fix,** not yet adopted. Without that call, the case passed 12 of 12 runs. The congested reads and the simulator have not run with that change.
 
 The grants stay, because the collapse that they prevent is worse.
 
